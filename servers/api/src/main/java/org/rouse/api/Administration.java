@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import org.rouse.coordinator.Consent;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Map;
@@ -138,10 +139,10 @@ final class Administration {
     }
 
     private CompletableFuture<InstalledSite> apply(Buffer body, TokenGrant token) {
-        RequestFields fields = RequestFields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds"));
+        RequestFields fields = RequestFields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds", "disarm", "drop_tuples"));
         String why = RequestFields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
         long base = fields.number("base", 0, Long.MAX_VALUE);
-        boolean abandonsHolds = fields.truth("abandon_holds");
+        Consent consent = new Consent(fields.truth("abandon_holds"), fields.names("disarm"), fields.names("drop_tuples"));
         long earlier = fields.number("files_of", 0, Long.MAX_VALUE);
         if (earlier != 0 && fields.has("files")) {
             throw Rejection.invalid("give files or files_of, not both");
@@ -149,7 +150,7 @@ final class Administration {
         CompletableFuture<SiteFiles> files = earlier == 0
                 ? CompletableFuture.completedFuture(SiteFiles.of(fields.texts("files")))
                 : coordinator.source(earlier);
-        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base, List.of(), abandonsHolds));
+        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base, List.of(), consent));
     }
 
     private void requireCurrentCopy() {

@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -23,6 +24,7 @@ import org.rouse.rules.Spelling;
 /** The named values of a JSON body or a query. A name that is not known is a mistake: it may be a misspelt one. */
 final class RequestFields {
     private static final int WHY_CHARS = 1_000;
+ private static final int MOST_NAMES = 1_000;
     private static final Set<String> NAMING_FIELDS = Set.of("name", "search", "building", "device", "rule");
     private static final ObjectReader READER =
             new ObjectMapper(JsonWriter.FACTORY).reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -108,6 +110,19 @@ final class RequestFields {
         Map<String, String> texts = new TreeMap<>();
         values.get(name).properties().forEach(text -> texts.put(text.getKey(), textOf(name, text.getValue())));
         return texts;
+    }
+
+    /** Empty unless it is given. */
+    List<String> names(String name) {
+        if (has(name) && (!values.get(name).isArray() || values.get(name).size() > MOST_NAMES)) {
+            throw Rejection.invalid(name + " must be a list of at most " + MOST_NAMES + " names or globs");
+        }
+        List<String> names = new ArrayList<>();
+        values.path(name).forEach(each -> names.add(textOf("each of " + name, each)));
+        if (names.stream().anyMatch(each -> each.length() > WHY_CHARS)) {
+            throw Rejection.invalid("each of " + name + " may have at most " + WHY_CHARS + " characters");
+        }
+        return names;
     }
 
     long number(String name, long unlessGiven, long most) {

@@ -583,6 +583,7 @@ components:
         loss_percent: {type: integer, format: int64, description: On each hop.}
         slower_percent: {type: integer, format: int64, description: How much longer collisions or slow wake calls make the votes of many devices take.}
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
+        never_joined: {type: boolean, description: No unit has been this device yet.}
         hardware_id: {type: string, nullable: true, description: "Of its present unit, as in f4:ce:36:00:1a:2b:3c:4d. Null for wired equipment."}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
         standing: {type: array, description: Where the actuators of wired equipment were last read to stand. Empty while it does not answer., items: {type: array, items: {}}}
@@ -930,6 +931,8 @@ components:
         why: {type: string, maxLength: 1000}
         base: {type: integer, format: int64, description: "If given, the change is refused unless this version is in force."}
         abandon_holds: {type: boolean, description: Applies it even if that leaves holds which no rule can end or cuts off pending parts.}
+        disarm: {type: array, maxItems: 1000, items: {type: string}, description: "The safety rules or templates that it may disarm. Each may be a glob, and * by itself is all."}
+        drop_tuples: {type: array, maxItems: 1000, items: {type: string}, description: "The bags and devices whose tuples it may lose, likewise."}
     AppliedSite:
       type: object
       properties:

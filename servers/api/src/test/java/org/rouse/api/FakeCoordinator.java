@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import org.rouse.coordinator.Consent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -49,7 +50,7 @@ final class FakeCoordinator implements Coordinator {
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
     volatile SiteFiles site = SiteFiles.of(Map.of());
-    volatile Revocations revocations = Revocations.getDefaultInstance();
+    volatile Consent consent = Consent.NONE;
 
     record Asked(String building, ShardRequest request, Consumer<ShardReply> reply) {
         void answer(ShardReply.Builder answer) {
@@ -87,11 +88,12 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
+            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent) {
         if (files.files().isEmpty()) {
             return failedFuture(new MistakeException(List.of("devices.csv: missing", "points.csv: missing")));
         }
         site = files;
+ this.consent = consent;
         return completedFuture(new InstalledSite(2, true, 1, 1, 0, List.of(who + ": " + why)));
     }
 
@@ -233,7 +235,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public Revocations revocations() {
-        return revocations;
+        return Revocations.getDefaultInstance();
     }
 
     @Override

@@ -61,17 +61,17 @@ public interface Coordinator {
 
     /** The same, but a mistake if {@code base} is not zero and another version is in force. */
     default CompletableFuture<InstalledSite> apply(SiteFiles files, String who, String why, long base) {
-        return apply(files, who, why, base, List.of(), false);
+        return apply(files, who, why, base, List.of(), Consent.NONE);
     }
 
     /**
      * The same, and each of these units becomes its device unless the cluster knows that one or a later. A change that would
-     * leave a hold with no rule to end it is a mistake, unless it {@code abandonsHolds}.
+ * strand a hold, disarm a safety rule or lose tuples is a mistake, unless it has the consent to.
      */
     CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds);
+            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent);
 
-    /** Fails as an apply of these files and units would, that abandons holds, and changes nothing. */
+    /** Fails as an apply of these files and units would, that has every consent, and changes nothing. */
     CompletableFuture<Void> check(SiteFiles files, List<Unit> units);
 
     /** The versions of the site that the catalog still keeps, oldest first. */

@@ -179,7 +179,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
+            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent) {
         if (who.length() > MOST_NOTE_CHARS || why.length() > MOST_NOTE_CHARS) {
             return CompletableFuture.failedFuture(
                     new MistakeException("who and why have at most " + MOST_NOTE_CHARS + " characters each"));
@@ -191,9 +191,9 @@ public final class CoordinatorNode implements Coordinator {
                     .setWhy(why)
                     .setBase(base)
                     .addAllUnits(units)
-                    .setAbandonHolds(abandonsHolds)
+                    .setAbandonHolds(consent.abandonsHolds())
                     .setSource(Packing.pack(files));
-            ask(CatalogRequest.newBuilder().setApply(site), done, reply -> done.complete(applied(reply.getApplied())));
+            ask(CatalogRequest.newBuilder().setApply(site).addAllDisarm(consent.disarm()).addAllDropTuples(consent.dropTuples()), done, reply -> done.complete(applied(reply.getApplied())));
         });
         return done;
     }

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +46,7 @@ final class SimulatedClient {
     }
 
     CompletableFuture<InstalledSite> apply(SiteFiles files, long base) {
-        return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), true));
+        return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), Consent.ALL));
     }
 
     CompletableFuture<ClusterStatus> status() {

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,7 +146,7 @@ class DisabledThroughEditsTest {
                 RULES,
                 Map.of("b1/a/co2", "b1/b/co2", "b1/a/fan", "b1/b/fan", "b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
 
-        assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), true)))
+        assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), Consent.ALL)))
                 .hasMessageContaining("plan it again");
         assertThat(disabledRules()).containsExactly("purge:b1/a");
 

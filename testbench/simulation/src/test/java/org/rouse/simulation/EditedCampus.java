@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -67,7 +68,7 @@ final class EditedCampus extends OperatedCampus {
     }
 
     CompletableFuture<InstalledSite> apply(SiteFiles files, boolean abandons) {
-        return node().apply(files, "ann", "an edit", 0, List.of(), abandons);
+        return node().apply(files, "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE);
     }
 
     void commit(String lines) {

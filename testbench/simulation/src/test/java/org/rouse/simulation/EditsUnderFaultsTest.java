@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.simulation.ChangingPlant.CELL;
 import static org.rouse.simulation.ChangingPlant.DRIVE;
@@ -104,7 +105,7 @@ class EditsUnderFaultsTest {
             boolean abandons = random.nextBoolean();
             CompletableFuture<?> mayFail = plant.campus
                     .node(Play.coordinator(1 + random.nextInt(3)))
-                    .map(node -> node.apply(plant.files(), "ann", "an edit", 0, List.of(), abandons))
+                    .map(node -> node.apply(plant.files(), "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE))
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {

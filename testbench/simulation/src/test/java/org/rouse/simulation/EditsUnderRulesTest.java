@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ class EditsUnderRulesTest {
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {
-                plant.await(plant.node().apply(plant.files(), "ann", "an edit", 0, List.of(), true));
+                plant.await(plant.node().apply(plant.files(), "ann", "an edit", 0, List.of(), Consent.ALL));
             }
             fitting.run();
             plant.pass(60);

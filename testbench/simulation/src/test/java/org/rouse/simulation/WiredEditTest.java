@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,12 +59,12 @@ class WiredEditTest {
     @Test
     void itGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
         assertThatThrownBy(() ->
-                        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false)))
+                        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE)))
                 .hasMessageContaining("its present gateway could still write that after the move");
 
         drive.refusesWrites = false;
         site.pass(30);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
     }
 
     @Test
@@ -73,10 +74,10 @@ class WiredEditTest {
         site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 1m");
 
         assertThatThrownBy(
-                        () -> site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), false)))
+                        () -> site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE)))
                 .hasMessageContaining("would end so brief a hold");
         site.pass(60);
-        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), false));
+        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE));
     }
 
     @Test
@@ -88,18 +89,18 @@ class WiredEditTest {
         without.replaceAll((name, text) -> text.replaceAll("b1/fan,.*\n", ""));
 
         for (SiteFiles edit : List.of(files("b1/gw-2", 100), SiteFiles.of(without))) {
-            assertThatThrownBy(() -> site.await(site.node().apply(edit, "ann", "an edit", 0, List.of(), false)))
+            assertThatThrownBy(() -> site.await(site.node().apply(edit, "ann", "an edit", 0, List.of(), Consent.NONE)))
                     .hasMessageContaining("its present gateway times that hold");
         }
         site.pass(120);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
     }
 
     @Test
     void aGatewayThatHungWritesNothingOnceItsEquipmentHasBeenTakenFromIt() {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "put b1/fan (\"speed\", 0)");
@@ -115,7 +116,7 @@ class WiredEditTest {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
         site.pass(10);
         assertThat(drive.holding(1)).isZero();
 
@@ -128,7 +129,7 @@ class WiredEditTest {
         drive.refusesWrites = false;
         site.pass(30);
         drive.registers.put("HOLDING 1", 0);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
         site.pass(30);
         assertThat(drive.holding(1)).isZero();
 
@@ -145,7 +146,7 @@ class WiredEditTest {
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 2m");
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
         site.pass(30);
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0)");
         site.pass(120);

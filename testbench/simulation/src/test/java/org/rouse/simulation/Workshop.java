@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.coordinator.Consent;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,7 +152,7 @@ final class Workshop {
     }
 
     void apply(SiteFiles files, boolean abandonsHolds) {
-        await(node().apply(files, "ann", "an edit", 0, List.of(), abandonsHolds));
+        await(node().apply(files, "ann", "an edit", 0, List.of(), abandonsHolds ? Consent.ALL : Consent.NONE));
         pass(20);
     }
 

@@ -18,7 +18,8 @@ public record Device(
         int slowerPercent,
         @Nullable String hardwareId,
         int radioVersion,
-        List<List<Object>> standing) {
+        List<List<Object>> standing,
+        boolean neverJoined) {
     public Device {
         tuples = Bag.tuples(tuples);
         standing = Bag.tuples(standing);

@@ -135,7 +135,12 @@ public final class RouseClient {
 
     /** The same, and if it {@code abandonsHolds}, not rejected for leaving holds that no rule can end. */
     public AppliedSite apply(Map<String, String> files, String why, long base, boolean abandonsHolds) {
-        return apply("files", files, why, base, abandonsHolds);
+        return apply(files, why, base, new Waivers(abandonsHolds, List.of(), List.of()));
+    }
+
+    /** The same, and not rejected for any harm that is waived. */
+    public AppliedSite apply(Map<String, String> files, String why, long base, Waivers waivers) {
+        return apply("files", files, why, base, waivers);
     }
 
     /** The same, with the files of a version that is kept, which so need not travel. */
@@ -144,11 +149,18 @@ public final class RouseClient {
     }
 
     public AppliedSite rollBack(long version, String why, long base, boolean abandonsHolds) {
-        return apply("files_of", version, why, base, abandonsHolds);
+        return rollBack(version, why, base, new Waivers(abandonsHolds, List.of(), List.of()));
     }
 
-    private AppliedSite apply(String field, Object files, String why, long base, boolean abandonsHolds) {
-        Map<String, Object> site = new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", abandonsHolds));
+    public AppliedSite rollBack(long version, String why, long base, Waivers waivers) {
+        return apply("files_of", version, why, base, waivers);
+    }
+
+    private AppliedSite apply(String field, Object files, String why, long base, Waivers waivers) {
+        Map<String, Object> site = new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", waivers.abandonsHolds()));
+        // Release 0.3.0 rejects a field that it does not know.
+        site.putAll(Map.of("disarm", waivers.disarm(), "drop_tuples", waivers.dropTuples()));
+        site.values().removeIf(List.of()::equals);
         if (base != 0) {
             site.put("base", base);
         }

@@ -30,7 +30,7 @@ public record SiteDifference(
     public record Changes(List<String> added, List<String> changed, List<String> removed) {}
 
     /** {@code before} is null for a cluster that has no site yet. A bag that stays keeps its tuples, so it never counts as changed. */
-    public static SiteDifference of(@Nullable Site before, Site after) {
+    public static SiteDifference of(@Nullable Site before, Site after, List<String> withoutEffect) {
         return new SiteDifference(
                 changes(before, after, Site::gateways, SiteGateway::name, gateway -> gateway),
                 changes(before, after, Site::devices, SiteDevice::name, device -> device),
@@ -39,35 +39,9 @@ public record SiteDifference(
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null
                         : after.timeZone().getId(),
-                before == null ? List.of() : withoutEffect(before, after));
+                withoutEffect);
     }
 
-    private static List<String> withoutEffect(Site before, Site after) {
-        List<String> edits = new ArrayList<>();
-        Map<String, StoreBag> bags = before.bags().stream().collect(Collectors.toMap(StoreBag::name, bag -> bag));
-        for (StoreBag bag : after.bags()) {
-            if (!bags.getOrDefault(bag.name(), bag).equals(bag)) {
-                edits.add(bag.name() + " keeps the tuples that it has, since holds is put only when a bag is made;"
-                        + " change them with 'rouse txn'");
-            }
-        }
-        for (SiteDevice device : after.devices()) {
-            SiteDevice old = before.device(device.name());
-            for (Point point : old == null ? List.<Point>of() : device.points()) {
-                Point was = requireNonNull(old).point(point.name());
-                // An output that has never had a value is given its first.
-                boolean isFirst = was != null && was.initial() == null && was.role() == Point.Role.ACTUATOR;
-                if (was != null
-                        && !isFirst
-                        && was.role() == point.role()
-                        && !Objects.equals(was.initial(), point.initial())) {
-                    edits.add(point.name() + " of " + device.name()
-                            + " keeps its value, since initial is only where a point starts");
-                }
-            }
-        }
-        return edits;
-    }
 
     private static <T> Changes changes(
             @Nullable Site before,

@@ -98,22 +98,6 @@ class SiteFolderTest {
                 .startsWith("rules/x.rules: this file is empty");
     }
 
-    @Test
-    void aPlanSaysWhichEditsChangeNothingThatIsRunning() {
-        Site before = SiteLoader.load(SmallSite.files(RULES));
-        Site after = SiteLoader.load(SmallSite.files(
-                RULES,
-                "\"limit\", 2",
-                "\"limit\", 1",
-                "a,position,actuator,number,0,100,0",
-                "a,position,actuator,number,0,100,5"));
-
-        assertThat(SiteDifference.of(before, before).withoutEffect()).isEmpty();
-        assertThat(SiteDifference.of(before, after).withoutEffect())
-                .satisfiesExactly(
-                        edit -> assertThat(edit).startsWith("h/limits keeps the tuples"),
-                        edit -> assertThat(edit).startsWith("position of h/lab/damper-a keeps its value"));
-    }
 
     private Site load() {
         return SiteLoader.load(SiteFiles.read(folder));

@@ -124,7 +124,7 @@ final class CatalogLeader {
 
     private void serve(CatalogRequest request, Consumer<Result> result) {
         switch (request.getKindCase()) {
-            case APPLY -> editor.apply(request.getId(), request.getApply(), result);
+            case APPLY -> editor.apply(request, result);
             case CHECK_SITE -> editor.check(request.getCheckSite(), result);
             case VERSIONS -> result.accept(versions(request.getWithDeparted()));
             case SOURCE -> source(request.getSource(), result);

@@ -1,5 +1,12 @@
 package org.rouse.coordinator.catalog;
 
+import org.rouse.messages.proto.BagContents;
+import org.rouse.messages.proto.DeviceRow;
+import org.rouse.messages.Protos;
+import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.Consent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,8 +30,8 @@ import org.rouse.rules.Names;
 
 /**
  * Asks the shards, one after another, whether a change of the site is safe: that they have the version before it, and that it would
- * cut off no pending part, strand no hold and lose no event that never expires. A rule may still commit between their answers and the change, and its shard then raises
- * the alarm {@code dropped} or {@code orphan}.
+ * cut off no pending part, strand no hold, disarm no safety rule and lose no tuple, but for those that its author has accepted. A rule may
+ * still commit between their answers and the change, and its shard then raises the alarm {@code dropped}, {@code orphan} or {@code discarded}.
  */
 final class EditSurvey {
     private static final int DEVICES_A_PAGE = 1_000;
@@ -37,16 +44,21 @@ final class EditSurvey {
     private final CatalogHost host;
     private final Loop loop;
     private final Strandings strandings;
+ private final Disarming disarming;
+ private final TupleLosses losses;
     private final Runnable clear;
     private final Consumer<Result> refusal;
     private final Deque<Runnable> questions = new ArrayDeque<>();
     private final List<String> stranded = new ArrayList<>();
-    private boolean strandsHolds;
+    private final List<String> harmed = new ArrayList<>();
+ private boolean strandsHolds;
 
-    EditSurvey(CatalogHost host, Loop loop, Strandings strandings, Runnable clear, Consumer<Result> refusal) {
+    EditSurvey(CatalogHost host, Loop loop, List<PlanChange> changes, Consent consent, Runnable clear, Consumer<Result> refusal) {
         this.host = host;
         this.loop = loop;
-        this.strandings = strandings;
+        strandings = new Strandings(consent.abandonsHolds() ? List.of() : changes);
+ disarming = new Disarming(changes, consent);
+ losses = new TupleLosses(changes, consent);
         this.clear = clear;
         this.refusal = refusal;
         strandings
@@ -59,20 +71,30 @@ final class EditSurvey {
                         building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
         strandings.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
         strandings.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
+        harmed.addAll(disarming.ended());
+        disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "")));
+        // These go last, so that little time is left for a rule to fill a bag.
+        losses.bags().forEach(bag -> questions.add(() -> askTuples(bag)));
     }
 
     void askNext() {
-        if (!questions.isEmpty() && stranded.size() < MOST_TOLD) {
+        if (!questions.isEmpty() && stranded.size() + harmed.size() < MOST_TOLD) {
             questions.remove().run();
-        } else if (stranded.isEmpty()) {
+        } else if (stranded.isEmpty() && harmed.isEmpty()) {
             clear.run();
         } else {
             List<String> told = new ArrayList<>(stranded.subList(0, Math.min(stranded.size(), MOST_TOLD)));
-            told.set(
-                    told.size() - 1,
-                    told.get(told.size() - 1)
-                            + (strandsHolds ? ". 'rouse holds --release OWNER' ends all the holds of one owner" : "")
-                            + "; if a device cannot be reached any more, --abandon-holds applies the site regardless");
+            if (!told.isEmpty()) {
+                told.set(
+                        told.size() - 1,
+                        told.get(told.size() - 1)
+                                + (strandsHolds ? ". 'rouse holds --release OWNER' ends all the holds of one owner" : "")
+                                + "; if a device cannot be reached any more, --abandon-holds applies the site regardless");
+            }
+            told.addAll(harmed.subList(0, Math.min(harmed.size(), MOST_TOLD)));
+            if (!questions.isEmpty() || harmed.size() > MOST_TOLD) {
+                told.add("there may be more, which 'rouse plan' lists; --disarm also takes a template's name, and both flags a glob");
+            }
             refusal.accept(CatalogLeader.mistakes(told));
         }
     }
@@ -125,25 +147,60 @@ final class EditSurvey {
         });
     }
 
+    private void askDevices(String building, String after) {
+        Inspect.Builder page = Inspect.newBuilder()
+                .setView(Inspect.View.DEVICES)
+                .setAfter(after)
+                .setLimit(DEVICES_A_PAGE);
+        inspect(building, page, found -> {
+            List<DeviceRow> devices = found.getDevicesList();
+            harmed.addAll(disarming.among(devices));
+            if (devices.size() < DEVICES_A_PAGE) {
+                askNext();
+            } else {
+                askDevices(building, devices.get(devices.size() - 1).getName());
+            }
+        });
+    }
+
     private void askEvents(String device) {
-        String building = Names.building(device);
+        read(
+                device,
+                TupleLosses.MOST_READ,
+                found -> stranded.addAll(strandings.amongEvents(
+                        device,
+                        found.getEntriesList().stream()
+                                .map(entry -> entry.getTuple().getFields(0).getText())
+                                .toList())));
+    }
+
+    private void askTuples(String bag) {
+        read(
+                bag,
+                losses.limit(bag),
+                found -> harmed.addAll(losses.among(
+                        bag,
+                        found.getEntriesList().stream()
+                                .map(entry -> Protos.tuple(entry.getTuple()))
+                                .toList(),
+                        found.getSize())));
+    }
+
+    private void read(String bag, int limit, Consumer<BagContents.Bag> look) {
+        String building = Names.building(bag);
         Question question = Question.newBuilder()
-                .setShard(ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag(device)))
+                .setShard(ShardRequest.newBuilder()
+                        .setRead(ReadBag.newBuilder().setBag(bag).setLimit(limit)))
                 .build();
         host.call(building, question, result -> {
             ShardReply reply = result.getShard();
-            if (!reply.hasContents() && !reply.hasNotFound()) {
+            if (reply.hasContents() || reply.hasNotFound()) {
+                reply.getContents().getBagsList().forEach(look);
+                askNext();
+            } else {
                 refusal.accept(LeaderCaller.unavailable(
-                        building + " has no leader to tell which events this change would lose"));
-                return;
+                        building + " has no leader to tell which tuples of " + bag + " this change would lose"));
             }
-            stranded.addAll(strandings.amongEvents(
-                    device,
-                    reply.getContents().getBagsList().stream()
-                            .flatMap(bag -> bag.getEntriesList().stream())
-                            .map(entry -> entry.getTuple().getFields(0).getText())
-                            .toList()));
-            askNext();
         });
     }
 
@@ -156,7 +213,7 @@ final class EditSurvey {
                 then.accept(result.getShard().getInspection());
             } else {
                 refusal.accept(LeaderCaller.unavailable(
-                        building + " has no leader to tell which holds and parts this change would strand"));
+                        building + " has no leader to tell which holds, parts and devices this change would harm"));
             }
         });
     }

@@ -1,5 +1,9 @@
 package org.rouse.coordinator.catalog;
 
+import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.plans.IdleEdits;
+import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.Consent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -45,6 +49,7 @@ import org.rouse.site.SiteMistakes;
 final class SiteEditor {
     private static final int MOST_OPEN = 8;
     private static final int MOST_BUILDINGS = 2000;
+ private static final int MOST_IDLE_EDITS = 1000;
 
     private final CatalogState state;
     private final CatalogLeader leader;
@@ -67,13 +72,15 @@ final class SiteEditor {
         stopped = true;
     }
 
-    void apply(long request, StoredSite site, Consumer<Result> answer) {
-        enqueue(new Edit(request, site, false, answer, loop.wallUs(), new ArrayList<>()));
+    void apply(CatalogRequest request, Consumer<Result> answer) {
+        StoredSite site = request.getApply();
+        Consent consent = new Consent(site.getAbandonHolds(), request.getDisarmList(), request.getDropTuplesList());
+        enqueue(new Edit(request.getId(), site, consent, false, answer, loop.wallUs(), new ArrayList<>()));
     }
 
     /** Answers with whatever in the files, or among the disabled rules, stands in the way of this site. */
     void check(StoredSite site, Consumer<Result> answer) {
-        enqueue(new Edit(0, site, true, answer, loop.wallUs(), new ArrayList<>()));
+        enqueue(new Edit(0, site, Consent.ALL, true, answer, loop.wallUs(), new ArrayList<>()));
     }
 
     private void enqueue(Edit edit) {
@@ -141,7 +148,6 @@ final class SiteEditor {
     private Runnable compile(Edit edit, List<StoredPlan> plans, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
-            Strandings strandings = new Strandings(plans, draft.compiled.changedPlans());
             RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
             Consumer<Result> refusal = why -> refuse(edit, why);
             if (edit.onlyChecks) {
@@ -161,9 +167,9 @@ final class SiteEditor {
                     logging.run();
                 }
             };
-            Runnable surveying = edit.site.getAbandonHolds()
-                    ? carrying
-                    : new EditSurvey(host, loop, strandings, carrying, refusal)::askNext;
+            List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
+            draft.summary.addAllWarnings(IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
+            Runnable surveying = new EditSurvey(host, loop, changes, edit.consent, carrying, refusal)::askNext;
             return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
@@ -336,8 +342,7 @@ final class SiteEditor {
     /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
     private record Edit(
             long request,
-            StoredSite site,
-            boolean onlyChecks,
+            StoredSite site, Consent consent, boolean onlyChecks,
             Consumer<Result> answer,
             long id,
             List<Consumer<Boolean>> whenOver) {}

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.mending;
 
+import org.rouse.coordinator.Consent;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -173,7 +174,7 @@ public final class Backups {
                 .setEpoch(RestoredEpoch.toPass(backup, wallUs) + 1)
                 .build();
         SiteFiles files = SiteFiles.of(backup.getFilesMap());
-        Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, true);
+        Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, Consent.ALL);
         return checkVersion(backup)
                 .thenCompose(readable -> revokeAgain(backup.getRevocations(), who))
                 .thenCompose(revoked -> makeShards(buildings, former, who))

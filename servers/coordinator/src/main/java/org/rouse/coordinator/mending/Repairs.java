@@ -1,5 +1,6 @@
 package org.rouse.coordinator.mending;
 
+import org.rouse.coordinator.Consent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public final class Repairs {
                     return coordinator
                             .source(version)
                             .thenCompose(files -> coordinator.apply(
-                                    files, who, device + " is now unit " + unit, version, units, false));
+                                    files, who, device + " is now unit " + unit, version, units, Consent.NONE));
                 });
     }
 

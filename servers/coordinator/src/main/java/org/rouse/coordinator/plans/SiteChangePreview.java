@@ -16,7 +16,8 @@ import org.rouse.site.Site;
 
 /** What the catalog would make of a change from one site to another, worked out without a cluster. */
 public final class SiteChangePreview {
-    private final Strandings strandings;
+    private final List<PlanChange> changes;
+ private final Strandings strandings;
     private final RuleMoves moves;
     private final Map<String, String> renames = new HashMap<>();
     private final Set<String> names = new HashSet<>();
@@ -29,15 +30,12 @@ public final class SiteChangePreview {
         CompiledSite first = PlanCompiler.compile(before, 1, List.of(), List.of(), units);
         List<StoredPlan> changed = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of())
                 .changedPlans();
-        strandings = new Strandings(first.changedPlans(), changed);
+        changes = PlanChange.between(first.changedPlans(), changed);
+ strandings = new Strandings(changes);
         moves = new RuleMoves(first.changedPlans(), changed);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
         devices(first.changedPlans()).forEach(device -> earlier.put(Units.hardwareId(device), device));
-        for (StoredPlan next : changed) {
-            first.changedPlans().stream()
-                    .filter(old -> old.getBuilding().equals(next.getBuilding()))
-                    .forEach(old -> renames.putAll(new Succession(Packing.plan(old), Packing.plan(next)).renames()));
-        }
+        changes.forEach(change -> renames.putAll(change.succession().renames()));
         earlier.values().forEach(device -> names.add(device.getName()));
         for (DeviceSpec device : devices(changed)) {
             DeviceSpec was = earlier.get(Units.hardwareId(device));
@@ -47,7 +45,11 @@ public final class SiteChangePreview {
         }
     }
 
-    public Strandings strandings() {
+    public List<PlanChange> changes() {
+ return changes;
+ }
+
+ public Strandings strandings() {
         return strandings;
     }
 

@@ -58,15 +58,11 @@ public final class Strandings {
             return before.hasModbus()
                     ? !mapping(before).equals(mapping(after))
                     : !after.getCell().equals(before.getCell())
-                            || listsAnotherUnit(after)
+                            || listsAnotherUnit(before, after)
                             || Fittings.pointsDigest(before) != Fittings.pointsDigest(after)
                             || after.getPointsList().stream().anyMatch(this::getsAFirstValue);
         }
 
-        /** {@code rouse replace} lists none, and says that the old unit is gone. */
-        private boolean listsAnotherUnit(DeviceSpec next) {
-            return before.getHardwareId() != next.getHardwareId() && Units.hardwareId(before) != Units.hardwareId(next);
-        }
 
         private boolean getsAFirstValue(PointSpec point) {
             PointSpec was = actuator(before, point.getName());
@@ -81,15 +77,13 @@ public final class Strandings {
         }
     }
 
-    public Strandings(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
-        Map<String, StoredPlan> earlier = new HashMap<>();
-        earlierPlans.forEach(plan -> earlier.put(plan.getBuilding(), plan));
-        for (StoredPlan plan : changedPlans) {
-            StoredPlan old = earlier.get(plan.getBuilding());
-            if (old != null) {
-                compare(Packing.plan(old), Packing.plan(plan));
-            }
-        }
+    public Strandings(List<PlanChange> plans) {
+        plans.forEach(this::compare);
+    }
+
+    /** Whether the site gives the device other hardware. {@code rouse replace} lists none, and says that the old unit is gone. */
+    static boolean listsAnotherUnit(DeviceSpec before, DeviceSpec next) {
+        return before.getHardwareId() != next.getHardwareId() && Units.hardwareId(before) != Units.hardwareId(next);
     }
 
     /** Where such holds could be. */
@@ -147,8 +141,9 @@ public final class Strandings {
                 .toList();
     }
 
-    private void compare(BuildingPlan old, BuildingPlan plan) {
-        Succession succession = new Succession(old, plan);
+    private void compare(PlanChange plan) {
+ BuildingPlan old = plan.before();
+ Succession succession = plan.succession();
         if (!succession.unseated().isEmpty()) {
             reseated.put(old.getBuilding(), old.getVersion());
         }

@@ -1,5 +1,9 @@
 package org.rouse.shard.editing;
 
+import org.rouse.messages.proto.Alarm;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,7 +52,7 @@ public final class Changeover {
     private Set<TxnId> inDoubt = Set.of();
 
     /** {@code leaving} and {@code bags} have the names of the plan in force. */
-    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames) {}
+    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames, List<Discard> discards) {}
 
     public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
         this.release = release;
@@ -70,7 +74,7 @@ public final class Changeover {
                 old.devices().keySet().stream()
                         .filter(name -> succession.heirOf(name) == null)
                         .toList(),
-                succession.renames());
+                succession.renames(), Discard.allOf(old.source(), plan, succession));
         participant.sweeps().reopen();
         closedSinceUs = OPEN;
         patienceUs = FIRST_PATIENCE_US;
@@ -119,7 +123,8 @@ public final class Changeover {
                 participant.devices().drop(device, part, "the device left its building's site");
             }
         }
-        participant.devices().rename(next.renames);
+        reportDiscards(next);
+ participant.devices().rename(next.renames);
         List<String> newcomers = newcomers(next);
         tenure.log().record(Fact.newBuilder().setInstalled(next.plan).setRenamesHealth(!next.renames.isEmpty()));
         for (String device : newcomers) {
@@ -131,6 +136,29 @@ public final class Changeover {
         }
         participant.sweeps().reopen();
         onInstalled.run();
+    }
+
+    /** The catalog has looked for such tuples, but a commit may have come since. */
+    private void reportDiscards(Wanted next) {
+        List<String> losses = new ArrayList<>();
+        for (Discard discard : next.discards) {
+            List<Tuple> lost = discard.lostOf(tenure.state().shelves().entries(discard.bag()).stream()
+                    .map(Entry::tuple)
+                    .toList());
+            if (!lost.isEmpty()) {
+                losses.add(discard.describe("has lost", lost, lost.size()));
+            }
+        }
+        if (!losses.isEmpty()) {
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setRaised(Alarm.newBuilder()
+                                    .setKind("discarded")
+                                    .setSubject(tenure.building())
+                                    .setText("in version " + next.plan.getVersion() + " " + losses.get(0)
+                                            + (losses.size() > 1 ? "; so have " + (losses.size() - 1) + " more bags" : ""))
+                                    .setSinceUs(tenure.loop().wallUs())));
+        }
     }
 
     /** The devices that take over from none of the plan in force. */

@@ -135,7 +135,7 @@ public final class Inspector {
                 .setName(name)
                 .setCell(device.getCell())
                 .setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
-                .setHealth(health(device))
+                .setHealth(health(device)).setNeverJoined(state.incarnation() == 0)
                 .addAllTuples(newest(tenure.state().shelves().entries(name)))
                 .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())

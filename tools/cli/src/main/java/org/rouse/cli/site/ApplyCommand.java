@@ -31,7 +31,7 @@ public final class ApplyCommand implements Callable<Integer> {
     private long base;
 
     @Mixin
-    private AbandonOption holds;
+    private WaiverOptions harm;
 
     @Mixin
     private ClusterOptions cluster;
@@ -44,7 +44,7 @@ public final class ApplyCommand implements Callable<Integer> {
         Map<String, String> files = SiteFiles.read(folder).files();
         RouseClient client = cluster.client();
         output.progress("Sending " + Output.count(files.size(), "file") + ", and waiting for every building...");
-        AppliedSite applied = client.apply(files, why, base, holds.abandonsHolds);
+        AppliedSite applied = client.apply(files, why, base, harm.waivers());
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,

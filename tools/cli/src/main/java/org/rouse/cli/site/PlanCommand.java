@@ -1,5 +1,6 @@
 package org.rouse.cli.site;
 
+import org.rouse.coordinator.plans.IdleEdits;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -58,9 +59,9 @@ public final class PlanCommand implements Callable<Integer> {
         Status status = client.status();
         long base = status.siteVersion();
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
-        SiteDifference difference = SiteDifference.of(inForce, site);
         SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
-        Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
+        SiteDifference difference = SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
+ Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : new Forecast.Before(
@@ -97,9 +98,6 @@ public final class PlanCommand implements Callable<Integer> {
             describe(lines, plan.holds);
             return String.join("\n", lines);
         }
-        if (!plan.difference.bags().removed().isEmpty()) {
-            lines.add("The tuples of a removed bag are lost.");
-        }
         list(lines, "Renames", "device", plan.upheaval.renamed());
         list(lines, "Takes no part until it is installed with its new points", "device", plan.upheaval.otherPoints());
         list(lines, "Keeps its old settings until it is installed again", "device", plan.upheaval.otherSettings());
@@ -109,7 +107,9 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Cannot be applied while these stay pending", "part", plan.upheaval.pendingParts());
         list(lines, "Cannot be applied until their events are taken", "point", plan.upheaval.lostEvents());
         list(lines, "Cannot be applied while these are disabled", "rule", plan.upheaval.strandedOrders());
-        list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
+        list(lines, "Cannot be applied without --disarm", "reason", plan.upheaval.disarmedRules());
+ list(lines, "Cannot be applied without --drop-tuples", "bag", plan.upheaval.lostTuples());
+ list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
                 lines,

@@ -32,7 +32,7 @@ public final class RollbackCommand implements Callable<Integer> {
     private String why;
 
     @Mixin
-    private AbandonOption holds;
+    private WaiverOptions harm;
 
     @Mixin
     private ClusterOptions cluster;
@@ -59,7 +59,8 @@ public final class RollbackCommand implements Callable<Integer> {
                 wanted,
                 ("back to version " + wanted + " " + why).strip(),
                 versions.get(versions.size() - 1).version(),
-                holds.abandonsHolds);
+                harm.waivers());
+ applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,
                 () -> "Version " + applied.version() + " is in force, with the files of version " + wanted + ".");

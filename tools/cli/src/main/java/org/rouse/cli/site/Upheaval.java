@@ -1,5 +1,12 @@
 package org.rouse.cli.site;
 
+import org.rouse.cli.asking.Together;
+import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.Consent;
+import org.rouse.messages.proto.DeviceRow;
+import org.rouse.tuples.Tuple;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +44,8 @@ import org.rouse.wire.HardwareId;
  * @param pendingParts a sentence for each part that has to be applied first
  * @param lostEvents a sentence for each point whose events have to be taken first
  * @param strandedOrders a sentence for each disabled rule that could not stay so
+ * @param disarmedRules a sentence for each way in which a safety rule would stop working
+ * @param lostTuples a sentence for each bag that would lose tuples
  */
 record Upheaval(
         List<String> renamed,
@@ -46,9 +55,9 @@ record Upheaval(
         List<String> unknownHolds,
         List<String> pendingParts,
         List<String> lostEvents,
-        List<String> strandedOrders) {
+        List<String> strandedOrders, List<String> disarmedRules, List<String> lostTuples) {
     static final Upheaval NONE =
-            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     private static final int OLDEST_LOCKS = 1_000;
     private static final int MOST_UNITS = 1_000;
@@ -104,7 +113,37 @@ record Upheaval(
                 strandings.devicesWithEvents().stream()
                         .flatMap(device -> strandings.amongEvents(device, points(client.read(device, null))).stream())
                         .toList(),
-                preview.strandedOrders(disabled(status)));
+                preview.strandedOrders(disabled(status)),
+                disarmed(new Disarming(preview.changes(), Consent.NONE), client),
+                lost(new TupleLosses(preview.changes(), Consent.NONE), client));
+    }
+
+    private static List<String> disarmed(Disarming disarming, RouseClient client) {
+        List<DeviceRow> devices = disarming.buildings().stream()
+                .flatMap(building -> AllDevices.in(building, client).stream())
+                .map(device -> DeviceRow.newBuilder()
+                        .setName(device.name())
+                        .setHealth(device.health())
+                        .setNeverJoined(device.neverJoined())
+                        .build())
+                .toList();
+        return Stream.concat(disarming.ended().stream(), disarming.among(devices).stream())
+                .toList();
+    }
+
+    private static List<String> lost(TupleLosses losses, RouseClient client) {
+        return Together.map(List.copyOf(losses.bags()), name -> {
+                    Bag bag = client.read(name, null, losses.limit(name));
+                    return losses.among(
+                            name,
+                            bag.entries().stream()
+                                    .map(entry -> Tuple.ofPlain(entry.tuple()))
+                                    .toList(),
+                            bag.size());
+                })
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** The rules and templates that are disabled, by building. */

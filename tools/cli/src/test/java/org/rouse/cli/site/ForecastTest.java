@@ -56,7 +56,7 @@ class ForecastTest {
 
         Forecast forecast = Forecast.of(
                 after,
-                SiteDifference.of(before, after),
+                SiteDifference.of(before, after, List.of()),
                 new Forecast.Before(before.rules(), Map.of(), Set.of(), Set.of()),
                 Instant.EPOCH,
                 bag -> ClockFace.at(LocalDateTime.of(1970, 1, 1, 0, 0)));
@@ -79,7 +79,7 @@ class ForecastTest {
         SiteChangePreview preview = new SiteChangePreview(before, after, List.of());
         return Forecast.of(
                         after,
-                        SiteDifference.of(before, after),
+                        SiteDifference.of(before, after, List.of()),
                         new Forecast.Before(
                                 before.rules(), preview.renames(), Set.of(), Set.copyOf(preview.otherPoints())),
                         Instant.EPOCH,
@@ -141,7 +141,7 @@ class ForecastTest {
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));
         return Forecast.of(
                         after,
-                        SiteDifference.of(BEFORE, after),
+                        SiteDifference.of(BEFORE, after, List.of()),
                         before,
                         Instant.EPOCH,
                         bag -> bags.getOrDefault(bag, List.of()))

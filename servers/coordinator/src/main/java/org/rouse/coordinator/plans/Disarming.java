@@ -1,0 +1,209 @@
+package org.rouse.coordinator.plans;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.Consent;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceRow;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.SafetyRule;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
+import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.Units;
+
+/**
+ * The safety rules that a change of the site would disarm. A rule is disarmed if it goes or loses its priority, if it no longer
+ * names a device that works, or if one that it names would take no part until somebody has visited it.
+ *
+ * <p>A device that is lost to its rules already does not count, since the edit may be what mends it. Nor does one that the edit
+ * marks out of service, which says as much and has an alarm.
+ */
+public final class Disarming {
+    private final Consent consent;
+    private final List<String> ended = new ArrayList<>();
+    /** By the device's name in force. */
+    private final Map<String, List<Threat>> threats = new TreeMap<>();
+
+    private final Map<String, DeviceSpec> devices = new HashMap<>();
+    private final Map<String, DeviceSpec> heirs = new HashMap<>();
+
+    /** {@code awaitsItsUnit} says that the harm is to a unit that is expected back if it is silent now. */
+    private record Threat(String rule, String why, boolean awaitsItsUnit) {}
+
+    public Disarming(List<PlanChange> changes, Consent consent) {
+        this.consent = consent;
+        for (PlanChange change : changes) {
+            for (DeviceSpec device : change.before().getDevicesList()) {
+                devices.put(device.getName(), device);
+                DeviceSpec heir = change.succession().heirOf(device.getName());
+                if (heir != null) {
+                    heirs.put(device.getName(), heir);
+                }
+            }
+        }
+        changes.forEach(this::compareDevices);
+        compareRules(changes);
+    }
+
+    /** A sentence for each rule that is disarmed whatever state the devices are in. */
+    public List<String> ended() {
+        return ended;
+    }
+
+    /** Where the state of some device decides. */
+    public NavigableSet<String> buildings() {
+        return threats.keySet().stream().map(Names::building).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** A sentence for each rule that would lose one of these devices. */
+    public List<String> among(Collection<DeviceRow> rows) {
+        return rows.stream()
+                .flatMap(row -> threats.getOrDefault(row.getName(), List.of()).stream()
+                        .filter(threat -> !isLostAlready(row, threat)))
+                .map(threat -> sentence(threat.rule, threat.why))
+                .toList();
+    }
+
+    private static boolean isLostAlready(DeviceRow row, Threat threat) {
+        return row.getNeverJoined()
+                || row.getHealth().equals(Fitness.MISMATCH.toString())
+                || (row.getHealth().equals(Fitness.SILENT.toString()) && !threat.awaitsItsUnit);
+    }
+
+    private void compareDevices(PlanChange change) {
+        Map<String, List<String>> rulesByDevice = new HashMap<>();
+        for (SafetyRule rule : change.after().getSafetyRulesList()) {
+            rule.getDevicesList().forEach(device -> rulesByDevice
+                    .computeIfAbsent(device, any -> new ArrayList<>())
+                    .add(rule.getName()));
+        }
+        for (DeviceSpec before : change.before().getDevicesList()) {
+            DeviceSpec after = heirs.get(before.getName());
+            String needs = after == null || !rulesByDevice.containsKey(after.getName()) ? null : visit(before, after);
+            if (after != null && needs != null) {
+                boolean isSameUnit = Units.hardwareId(before) == Units.hardwareId(after);
+                for (String rule : Objects.requireNonNull(rulesByDevice.get(after.getName()))) {
+                    threaten(before, new Threat(rule, after.getName() + " would take no part until " + needs, isSameUnit));
+                }
+            }
+        }
+    }
+
+    /** What has to be done at the device before it works again, if anything. A gateway takes up its wired equipment by itself. */
+    private static @Nullable String visit(DeviceSpec before, DeviceSpec after) {
+        if (after.hasModbus()) {
+            return null;
+        }
+        if (before.hasModbus() || Strandings.listsAnotherUnit(before, after)) {
+            return "its new unit has joined";
+        }
+        if (!before.getCell().equals(after.getCell())) {
+            return "it is given the keys of " + after.getCell();
+        }
+        return Fittings.pointsDigest(before) == Fittings.pointsDigest(after)
+                ? null
+                : "it is installed with its new points";
+    }
+
+    private void compareRules(List<PlanChange> changes) {
+        Map<String, Set<String>> bagsByRule = new HashMap<>();
+        Map<String, List<Set<String>>> rulesByBag = new HashMap<>();
+        for (PlanChange change : changes) {
+            for (Rule rule : safetyRules(change.after())) {
+                Set<String> bags = bagsOf(rule);
+                bagsByRule.put(rule.name(), bags);
+                bags.forEach(bag ->
+                        rulesByBag.computeIfAbsent(bag, any -> new ArrayList<>()).add(bags));
+            }
+        }
+        for (PlanChange change : changes) {
+            for (Rule rule : safetyRules(change.before())) {
+                Set<String> kept = bagsByRule.get(rule.name());
+                if (kept != null) {
+                    compareBags(rule, kept, rulesByBag);
+                } else if (!isCarriedOn(rule, rulesByBag)
+                        && bagsOf(rule).stream().noneMatch(this::goesOutOfService)
+                        && !consent.mayDisarm(rule.name())) {
+                    ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
+                }
+            }
+        }
+    }
+
+    private void compareBags(Rule rule, Set<String> kept, Map<String, List<Set<String>>> rulesByBag) {
+        for (String bag : bagsOf(rule)) {
+            DeviceSpec device = devices.get(bag);
+            if (device != null
+                    && !kept.contains(nameAfter(bag))
+                    && !goesOutOfService(bag)
+                    && !isCarriedOn(rule, rulesByBag)) {
+                threaten(device, new Threat(rule.name(), "it would no longer name " + bag, heirs.containsKey(bag)));
+            }
+        }
+    }
+
+    /** Whether a safety rule of any name has all its bags, as after a rename. */
+    private boolean isCarriedOn(Rule rule, Map<String, List<Set<String>>> rulesByBag) {
+        List<String> bags = bagsOf(rule).stream().map(this::nameAfter).toList();
+        return bags.stream()
+                .map(bag -> rulesByBag.getOrDefault(bag, List.of()))
+                .min((some, others) -> some.size() - others.size())
+                .orElse(List.of())
+                .stream()
+                .anyMatch(others -> others.containsAll(bags));
+    }
+
+    private String nameAfter(String bag) {
+        DeviceSpec heir = heirs.get(bag);
+        return heir == null ? bag : heir.getName();
+    }
+
+    private boolean goesOutOfService(String bag) {
+        DeviceSpec heir = heirs.get(bag);
+        return heir != null && heir.getOutOfService();
+    }
+
+    private void threaten(DeviceSpec device, Threat threat) {
+        if (!device.getOutOfService() && !consent.mayDisarm(threat.rule)) {
+            threats.computeIfAbsent(device.getName(), any -> new ArrayList<>()).add(threat);
+        }
+    }
+
+    private static List<Rule> safetyRules(BuildingPlan plan) {
+        // The search for the word only saves parsing.
+        return plan.getRulesList().stream()
+                .filter(text -> text.contains("safety"))
+                .map(RuleText::parseRule)
+                .filter(rule -> rule.priority() == Priority.SAFETY)
+                .toList();
+    }
+
+    private static Set<String> bagsOf(Rule rule) {
+        return rule.lines().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .filter(bag -> !Names.belongsToNoBuilding(bag))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private static String sentence(String rule, String why) {
+        return "the safety rule " + rule + " would be disarmed: " + why + "; if that is meant, give --disarm " + rule;
+    }
+}

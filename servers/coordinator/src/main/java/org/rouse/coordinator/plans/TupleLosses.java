@@ -1,0 +1,47 @@
+package org.rouse.coordinator.plans;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.rouse.coordinator.Consent;
+import org.rouse.shard.editing.Discard;
+import org.rouse.tuples.Tuple;
+
+/** The tuples that a change of the site would lose, and that its author has not agreed to. */
+public final class TupleLosses {
+    /** The most that one read of a bag gives. */
+    public static final int MOST_READ = 10_000;
+
+    private final Map<String, Discard> discards = new TreeMap<>();
+
+    public TupleLosses(List<PlanChange> changes, Consent consent) {
+        changes.stream()
+                .flatMap(change -> Discard.allOf(change.before(), change.after(), change.succession()).stream())
+                .filter(discard -> !consent.mayDropTuplesOf(discard.bag()))
+                .forEach(discard -> discards.put(discard.bag(), discard));
+    }
+
+    /** Those that have to be read. */
+    public Set<String> bags() {
+        return discards.keySet();
+    }
+
+    /** How many of the bag's tuples to read: enough to find one that the site's files lack. */
+    public int limit(String bag) {
+        Discard discard = Objects.requireNonNull(discards.get(bag));
+        return discard.isWhole() ? Math.min(discard.declared().size() + 1, MOST_READ) : MOST_READ;
+    }
+
+    /** A sentence if the bag would lose any, given its first tuples and how many it has. */
+    public List<String> among(String bag, List<Tuple> tuples, long size) {
+        Discard discard = Objects.requireNonNull(discards.get(bag));
+        List<Tuple> lost = discard.lostOf(tuples);
+        long unread = discard.isWhole() ? size - tuples.size() : 0;
+        return lost.isEmpty() && unread == 0
+                ? List.of()
+                : List.of(discard.describe("would lose", lost, lost.size() + unread)
+                        + "; a rollback would not bring them back. Move or take them first, or give --drop-tuples " + bag);
+    }
+}

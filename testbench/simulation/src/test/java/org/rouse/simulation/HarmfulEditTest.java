@@ -1,0 +1,186 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.InstalledSite;
+import org.rouse.coordinator.MistakeException;
+import org.rouse.hardware.MemoryFlash;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
+import org.rouse.tuples.Value;
+
+/** An edit that would disarm a safety rule or lose tuples is refused, unless its author names that. */
+class HarmfulEditTest {
+    private static final String POINTS = """
+            b1/lab/smoke,alarm,sensor,boolean,,false,,
+            b1/lab/fan-a,speed,actuator,number,100,80,,
+            b1/lab/fan-b,speed,actuator,number,200,80,,
+            b2/vent,open,actuator,number,1,0,,
+            b1/desk,token,slot,number,,1,,
+            b1/desk,lamp,actuator,number,9,0,,
+            b1/bell,call,event,number,,,,never
+            """;
+    private static final String RULES = """
+            bag b1/hours holds ("pump", 0)
+            rule smoke for z in b1/lab; priority safety
+            when; rd {z}/smoke ("alarm", true)
+            do; put {z}/fan-* ("speed", 0); put b2/vent ("open", 1); end
+            """;
+    private static final Consent DISARM = new Consent(false, List.of("smoke"), List.of());
+
+    private final EditedCampus site = new EditedCampus(files("", ""), id -> new MemoryFlash());
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "number,100,80|number,90,80|b1/lab/fan-a would take no part until it is installed",
+                "open,actuator,number,1|open,actuator,number,2|b2/vent would take no part",
+                "b1/bell,call|b1/lab/smoke,heat,sensor,number,,,,\\nb1/bell,call|b1/lab/smoke would take no part",
+                "b1/lab/fan-a,b1/gw,|b1/lab/fan-a,b1/gw-2,|the keys of b1/gw-2",
+                "(b1/lab/fan-a,b1/gw,5,yes,)[0-9a-f]*|$100000000000000a1|its new unit has joined",
+                "b1/lab/fan-b,.*\\n|''|no longer name b1/lab/fan-b",
+                "b1/lab/fan-b,|b1/lab/blower,|no longer name b1/lab/fan-b",
+                "priority safety|priority normal|a lower priority",
+                "(?s)rule smoke.*|''|the new site lacks it"
+            })
+    void anEditThatDisarmsASafetyRuleIsRefusedAndTheRuleGoesOnWorking(String was, String is, String why) {
+        SiteFiles edit = files(was, is);
+        assertRefused(edit, Consent.NONE, "the safety rule smoke:b1/lab", why);
+        assertRefused(edit, new Consent(true, List.of("smok", "other:*"), List.of("*")), "--disarm smoke:b1/lab");
+
+        site.sample("b1/lab/smoke", "alarm", Value.of(true));
+        assertThat(site.tuples("b1/lab/fan-a")).containsExactly("(\"speed\", 0)");
+        assertThat(apply(edit, DISARM).changed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "rule smoke|rule fire",
+                "\"speed\", 0|\"speed\", 5",
+                "lamp,actuator,number,9|lamp,actuator,number,8",
+                "b1/lab/fan-b,|b1/lab/fan-c,",
+                "fan-a,b1/gw,5|fan-a,b1/gw,4",
+                "(fan-b,b1/gw.*),no|$1,yes",
+                "bag b1/hours|bag b1/runs",
+                "b1/desk,token.*\\n|''",
+                "b1/bell,.*\\n|''"
+            })
+    void anEditThatDoesNeitherNeedsNoConsent(String was, String is) {
+        assertThat(apply(files(was, is), Consent.NONE).changed()).isTrue();
+        assertThat(site.alarms("b1", "discarded")).isEmpty();
+    }
+
+    @Test
+    void theEditThatEndsAMismatchNeedsNoConsent() {
+        apply(files("number,100,80", "number,90,80"), DISARM);
+        site.pass(5);
+
+        apply(files("", ""), Consent.NONE);
+        site.pass(20);
+        site.sample("b1/lab/smoke", "alarm", Value.of(true));
+
+        assertThat(site.tuples("b1/lab/fan-a")).containsExactly("(\"speed\", 0)");
+    }
+
+    @Test
+    void aSilentDeviceMayBeRemovedButNotBeLeftToComeBackAsAMismatch() {
+        site.device("b1/lab/fan-b", Action.JAM, true);
+        site.pass(120);
+
+        assertRefused(files("number,200", "number,190"), Consent.NONE, "b1/lab/fan-b would take no part");
+        assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), Consent.NONE).changed()).isTrue();
+    }
+
+    @Test
+    void aDeviceThatHasNeverJoinedMayBeChanged() {
+        SiteFiles planned = EditedCampus.files(
+                "b1/lab/fan-z,speed,actuator,number,100,0,,\n" + POINTS, RULES, Map.of());
+        apply(edited(planned, "", ""), Consent.NONE);
+
+        assertThat(apply(edited(planned, "number,100,0", "number,90,0"), Consent.NONE).changed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "bag b1/hours|bag b1/runs|b1/hours|(\"pump\", 57)",
+                "bag b1/hours.*|''|b1/hours|(\"pump\", 57)",
+                "b1/desk,token.*\\n|''|b1/desk|(\"token\", 2)",
+                "token,slot,number,,1|token,slot,string,,|b1/desk|(\"token\", 2)",
+                "b1/desk,|b2/desk,|b1/desk|(\"token\", 2)",
+                "b1/bell,.*\\n|''|b1/bell|(\"call\", 3)"
+            })
+    void anEditThatLosesTuplesIsRefusedUnlessTheirBagIsNamed(String was, String is, String bag, String tuple) {
+        site.commit("set b1/hours (\"pump\", 57); put b1/desk (\"token\", 2)");
+        site.sample("b1/bell", "call", Value.of(3));
+        SiteFiles edit = files(was, is);
+
+        assertRefused(edit, Consent.NONE, bag + " would lose 1 tuple, " + tuple, "--drop-tuples " + bag);
+        assertRefused(edit, new Consent(true, List.of("*"), List.of("b1/notes", "b2/*")), bag);
+        assertThat(site.tuples(bag)).contains(tuple);
+
+        apply(edit, new Consent(false, List.of(), List.of(bag)));
+        assertThat(site.alarms("b1", "discarded"))
+                .singleElement()
+                .satisfies(alarm -> assertThat(alarm.getText()).contains(bag + " has lost 1 tuple, " + tuple));
+    }
+
+    @Test
+    void goingBackToAnEarlierVersionIsJudgedAsAnyEditIs() {
+        apply(files("bag b1/notes", "bag b1/notes\nbag b1/log"), Consent.NONE);
+        site.commit("put b1/log (1); put b1/log (2)");
+
+        assertRefused(site.await(site.node().source(1)), Consent.NONE, "b1/log would lose 2 tuples");
+    }
+
+    @Test
+    void anEditOfWhatABagOrAPointStartsWithIsToldToChangeNothing() {
+        InstalledSite applied = apply(
+                edited(files("\"pump\", 0", "\"pump\", 1"), "lamp,actuator,number,9,0", "lamp,actuator,number,9,5"),
+                Consent.NONE);
+
+        assertThat(applied.warnings())
+                .anyMatch(warning -> warning.startsWith("b1/hours keeps the tuples that it has"))
+                .anyMatch(warning -> warning.startsWith("lamp of b1/desk keeps its value"));
+        assertThat(apply(files("\"pump\", 0", "\"pump\", 1"), Consent.NONE).warnings())
+                .noneMatch(warning -> warning.contains("b1/hours"));
+    }
+
+    private void assertRefused(SiteFiles edit, Consent consent, String... why) {
+        long before = site.node().siteVersion();
+        assertThatThrownBy(() -> apply(edit, consent))
+                .hasRootCauseInstanceOf(MistakeException.class)
+                .hasMessageContainingAll(why);
+        assertThat(site.node().siteVersion()).isEqualTo(before);
+    }
+
+    private InstalledSite apply(SiteFiles files, Consent consent) {
+        return site.await(site.node().apply(files, "ann", "an edit", 0, List.of(), consent));
+    }
+
+    private static SiteFiles files(String was, String is) {
+        return edited(EditedCampus.files(POINTS, RULES, Map.of()), was, is);
+    }
+
+    /** With the columns that these tests need, and then with a regular expression replaced in every file. */
+    private static SiteFiles edited(SiteFiles site, String was, String is) {
+        Map<String, String> files = new TreeMap<>(site.files());
+        files.replaceAll((file, text) -> text.replace("momentary\n", "momentary,expires_s\n")
+                .replace("hardware_id\n", "hardware_id,out_of_service\n")
+                .replaceAll("(,[0-9a-f]{16})\n", "$1,no\n")
+                .replaceAll(was, is.replace("\\n", "\n")));
+        return SiteFiles.of(files);
+    }
+}
