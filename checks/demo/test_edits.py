@@ -105,6 +105,27 @@ class EditTest(SmallSite):
         type_in(self.devices, "h/smoke alarm false")
         self.devices.printed(r'h/fan act \("speed", 60\)')
 
+    def test_harm_is_planned_refused_and_done_only_where_a_flag_names_it(self):
+        extra = self.folder / "site/rules/b.rules"
+        extra.write_text('bag h/hours holds (0)\nrule chill; priority safety; when; rd h/frost ("alarm", true); do; put h/vav ("reheat", 9); end\n')
+        self.rouse("apply", "site")
+        self.put("h/hours", "(57)")
+        extra.write_text(extra.read_text().replace("(0)", "(1)"))
+        self.assertIn("warning: h/hours keeps the tuples that it has", self.run_rouse("apply", "site").stderr)
+
+        extra.unlink()
+        self.write_site([*POINTS, "h/fan,flow,sensor,number,5"])
+        harms = ["chill would be disarmed", "smoke would be disarmed: h/fan would take no part", "h/hours would lose 2 tuples"]
+        planned, refused = self.run_rouse("plan", "site"), self.run_rouse("apply", "site", "--abandon-holds")
+        self.assertEqual(refused.returncode, 2)
+        for harm in harms:
+            self.assertIn(harm, planned.stdout)
+            self.assertIn(harm, refused.stderr)
+
+        self.assertRegex(self.run_rouse("rollback", "1", "--disarm", "chill").stderr, "^[^\n]*h/hours would lose")
+        self.assertEqual(self.tuples("h/hours"), [[0], [57]])
+        self.assertEqual(self.rouse("rollback", "1", "--disarm", "chill", "--drop-tuples", "h/*")["version"], 4)
+
     def test_a_long_hold_outlasts_a_power_cut_and_ends_on_time(self):
         self.await_commit("h/fan", '("speed", 60)')
         began = time.monotonic()

@@ -1,12 +1,12 @@
 package org.rouse.api;
 
-import org.rouse.coordinator.Consent;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.SeenCertificate;
@@ -139,10 +139,12 @@ final class Administration {
     }
 
     private CompletableFuture<InstalledSite> apply(Buffer body, TokenGrant token) {
-        RequestFields fields = RequestFields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds", "disarm", "drop_tuples"));
+        RequestFields fields = RequestFields.ofBody(
+                body, List.of("files", "files_of", "why", "base", "abandon_holds", "disarm", "drop_tuples"));
         String why = RequestFields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
         long base = fields.number("base", 0, Long.MAX_VALUE);
-        Consent consent = new Consent(fields.truth("abandon_holds"), fields.names("disarm"), fields.names("drop_tuples"));
+        Consent consent =
+                new Consent(fields.truth("abandon_holds"), fields.names("disarm"), fields.names("drop_tuples"));
         long earlier = fields.number("files_of", 0, Long.MAX_VALUE);
         if (earlier != 0 && fields.has("files")) {
             throw Rejection.invalid("give files or files_of, not both");

@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.rouse.rules.Spelling;
 /** The named values of a JSON body or a query. A name that is not known is a mistake: it may be a misspelt one. */
 final class RequestFields {
     private static final int WHY_CHARS = 1_000;
- private static final int MOST_NAMES = 1_000;
+    private static final int MOST_NAMES = 1_000;
     private static final Set<String> NAMING_FIELDS = Set.of("name", "search", "building", "device", "rule");
     private static final ObjectReader READER =
             new ObjectMapper(JsonWriter.FACTORY).reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);

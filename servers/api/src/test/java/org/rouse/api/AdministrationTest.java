@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.rouse.client.RejectedException;
 import org.rouse.client.Status;
+import org.rouse.client.Waivers;
+import org.rouse.coordinator.Consent;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.site.SiteFiles;
 
 class AdministrationTest extends ApiFixture {
     @Test
@@ -54,6 +58,27 @@ class AdministrationTest extends ApiFixture {
         Map<String, String> files = Map.of("devices.csv", "é,\"x\"\r\n".repeat(1_000_000));
         assertThat(client("admin").apply(files, "new wing").warnings()).containsExactly("admin: new wing");
         assertThat(cluster.site.files().equals(files)).isTrue();
+    }
+
+    @Test
+    void aFileOfTwentyMillionCharactersComesBackWhole() {
+        Map<String, String> files = Map.of("points.csv", "x".repeat(20_000_001));
+        cluster.site = SiteFiles.of(files);
+
+        assertThat(client("admin").source(1).equals(files)).isTrue();
+    }
+
+    @Test
+    void whatIsWaivedReachesTheCatalogFromAnApplyAndARollback() throws Exception {
+        client("admin").apply(Map.of("devices.csv", "kept"), "", 0, new Waivers(false, List.of("smoke"), List.of()));
+        assertThat(cluster.consent).isEqualTo(new Consent(false, List.of("smoke"), List.of()));
+
+        client("admin").rollBack(1, "", 0, new Waivers(true, List.of(), List.of("b1/*")));
+        assertThat(cluster.consent).isEqualTo(new Consent(true, List.of(), List.of("b1/*")));
+        assertThat(send("admin", "PUT", "/v1/site", "{\"files_of\": 1, \"disarm\": true}")
+                        .get()
+                        .body())
+                .contains("disarm must be a list");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import org.rouse.coordinator.Consent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.rouse.coordinator.ClusterStatus;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
@@ -93,7 +93,7 @@ final class FakeCoordinator implements Coordinator {
             return failedFuture(new MistakeException(List.of("devices.csv: missing", "points.csv: missing")));
         }
         site = files;
- this.consent = consent;
+        this.consent = consent;
         return completedFuture(new InstalledSite(2, true, 1, 1, 0, List.of(who + ": " + why)));
     }
 

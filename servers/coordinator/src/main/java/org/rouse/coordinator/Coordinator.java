@@ -66,7 +66,7 @@ public interface Coordinator {
 
     /**
      * The same, and each of these units becomes its device unless the cluster knows that one or a later. A change that would
- * strand a hold, disarm a safety rule or lose tuples is a mistake, unless it has the consent to.
+     * strand a hold, disarm a safety rule or lose tuples is a mistake, unless it has the consent to.
      */
     CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent);

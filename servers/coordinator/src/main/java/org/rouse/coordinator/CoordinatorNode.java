@@ -193,7 +193,13 @@ public final class CoordinatorNode implements Coordinator {
                     .addAllUnits(units)
                     .setAbandonHolds(consent.abandonsHolds())
                     .setSource(Packing.pack(files));
-            ask(CatalogRequest.newBuilder().setApply(site).addAllDisarm(consent.disarm()).addAllDropTuples(consent.dropTuples()), done, reply -> done.complete(applied(reply.getApplied())));
+            ask(
+                    CatalogRequest.newBuilder()
+                            .setApply(site)
+                            .addAllDisarm(consent.disarm())
+                            .addAllDropTuples(consent.dropTuples()),
+                    done,
+                    reply -> done.complete(applied(reply.getApplied())));
         });
         return done;
     }

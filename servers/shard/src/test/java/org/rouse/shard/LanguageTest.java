@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
@@ -161,15 +160,16 @@ class LanguageTest {
         "'\"five\"', 'put a/count (?n + 1)'",
         "99999999999999999999, 'put a/store (?n + 1)'",
         "0, 'put a/fan (\"v\", 10 / ?n)'",
-        "0, 'rd b/count (_, ?more); rd a/count (_, ?most); if 10 / ?n > ?more + ?most'"
+        "0, 'rd b/count (_, ?more); rd a/count (_, ?most); if 10 / ?n > ?more + ?most'",
+        "0, 'put a/count (10 / ?n); if ?n > 0'",
+        "0, 'put a/count (10 / ?n); rd b/count (_, ?least); if ?n > ?least'"
     })
     void soDoesAnyLineThatCannotBeWorkedOutWithIt(String oldest, String lines) {
         assertAbortsOn(oldest, lines);
     }
 
     @Test
-    @KnownBug(name = "search-passes-over-a-fault", failsWith = "what is left")
-    void alsoOneThatIsBoundBeforeAnIfAboveIt() {
+    void aFaultInALineThatIsBoundBeforeAnIfAboveItAborts() {
         assertAbortsOn("0", "rd a/count (_, ?least); if ?n >= ?least; put a/fan (\"v\", 10 / ?n)");
     }
 

@@ -48,6 +48,28 @@ final class PlainInterpreter {
         return worlds;
     }
 
+    /** The first way, by the oldest tuples, to meet the lines; none if a line cannot be worked out before it is found. */
+    static List<World> first(List<Line> lines, World start) {
+        try {
+            return firstOrFault(lines, start);
+        } catch (ArithmeticException fault) {
+            return List.of();
+        }
+    }
+
+    private static List<World> firstOrFault(List<Line> lines, World world) {
+        if (lines.isEmpty()) {
+            return List.of(world);
+        }
+        for (World next : run(lines.get(0), world)) {
+            List<World> found = firstOrFault(lines.subList(1, lines.size()), next);
+            if (!found.isEmpty()) {
+                return found;
+            }
+        }
+        return List.of();
+    }
+
     /** Every way for a firing whose {@code when} has been met to commit. */
     static List<World> fire(List<Line> actions, List<Line> otherwise, World start) {
         List<World> done = run(actions, start);

@@ -46,6 +46,31 @@ class RandomLinesTest {
     }
 
     @Test
+    void linesThatDivideAbortJustWhereThePlainReadingMeetsAZero() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            begin(seed);
+            StringBuilder lines = new StringBuilder("put a/tokens (0)\n");
+            for (int left = 3 + random.nextInt(4); left > 0; left--) {
+                lines.append(
+                        switch (bound.isEmpty() ? 4 : random.nextInt(6)) {
+                            case 0 -> test();
+                            case 1 -> "if 2 / " + any(bound) + " > 1\n";
+                            case 2 -> "put " + any(LAMPS) + " (\"v\", 2 / " + any(bound) + ")\n";
+                            case 3 -> "put " + any(STORES) + " (2 / " + any(bound) + ", 0)\n";
+                            default -> seek(any(List.of("rd", "get")));
+                        });
+            }
+            List<Line> written = RuleText.parseRule("rule r\nwhen\nrd a/tokens (_)\ndo\n" + lines + "end")
+                    .actions();
+            TestCampus campus = new TestCampus();
+            World start = fill(campus, Map.of());
+            campus.submit(lines.toString());
+
+            compare(seed, lines.toString(), campus, start, PlainInterpreter.first(written, start));
+        }
+    }
+
+    @Test
     void aRuleWithElseDoesWhatThePlainReadingSays() {
         for (int seed = 0; seed < SEEDS; seed++) {
             begin(seed);

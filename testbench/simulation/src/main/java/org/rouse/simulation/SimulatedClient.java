@@ -1,11 +1,11 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.rouse.coordinator.ClusterStatus;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.messages.Protos;
@@ -46,7 +46,9 @@ final class SimulatedClient {
     }
 
     CompletableFuture<InstalledSite> apply(SiteFiles files, long base) {
-        return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), Consent.ALL));
+        return ask(
+                healthy(),
+                node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), Consent.ALL));
     }
 
     CompletableFuture<ClusterStatus> status() {

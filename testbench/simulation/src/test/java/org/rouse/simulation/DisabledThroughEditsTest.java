@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.Consent;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.RenameNotice;

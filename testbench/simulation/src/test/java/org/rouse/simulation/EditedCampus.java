@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.hardware.Flash;
 import org.rouse.hardware.MemoryFlash;

@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.simulation.ChangingPlant.CELL;
 import static org.rouse.simulation.ChangingPlant.DRIVE;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.coordinator.Consent;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Outcome;
@@ -105,7 +105,8 @@ class EditsUnderFaultsTest {
             boolean abandons = random.nextBoolean();
             CompletableFuture<?> mayFail = plant.campus
                     .node(Play.coordinator(1 + random.nextInt(3)))
-                    .map(node -> node.apply(plant.files(), "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE))
+                    .map(node -> node.apply(
+                            plant.files(), "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE))
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {

@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.coordinator.Consent;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
@@ -104,7 +104,13 @@ class EditsUnderRulesTest {
             plant.clock.advance(random.nextLong(500_000, 3_000_000));
             CompletableFuture<?> mayFail = plant.campus
                     .node(Play.coordinator(1 + random.nextInt(3)))
-                    .map(any -> any.apply(plant.files(), "ann", "an edit", 0, List.of(), random.nextBoolean()))
+                    .map(any -> any.apply(
+                            plant.files(),
+                            "ann",
+                            "an edit",
+                            0,
+                            List.of(),
+                            new Consent(random.nextBoolean(), List.of("*"), List.of("*"))))
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {

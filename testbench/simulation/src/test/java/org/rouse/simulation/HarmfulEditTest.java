@@ -99,16 +99,19 @@ class HarmfulEditTest {
         site.pass(120);
 
         assertRefused(files("number,200", "number,190"), Consent.NONE, "b1/lab/fan-b would take no part");
-        assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), Consent.NONE).changed()).isTrue();
+        assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), Consent.NONE).changed())
+                .isTrue();
     }
 
     @Test
     void aDeviceThatHasNeverJoinedMayBeChanged() {
-        SiteFiles planned = EditedCampus.files(
-                "b1/lab/fan-z,speed,actuator,number,100,0,,\n" + POINTS, RULES, Map.of());
+        SiteFiles planned =
+                EditedCampus.files("b1/lab/fan-z,speed,actuator,number,100,0,,\n" + POINTS, RULES, Map.of());
         apply(edited(planned, "", ""), Consent.NONE);
 
-        assertThat(apply(edited(planned, "number,100,0", "number,90,0"), Consent.NONE).changed()).isTrue();
+        assertThat(apply(edited(planned, "number,100,0", "number,90,0"), Consent.NONE)
+                        .changed())
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -132,9 +135,8 @@ class HarmfulEditTest {
         assertThat(site.tuples(bag)).contains(tuple);
 
         apply(edit, new Consent(false, List.of(), List.of(bag)));
-        assertThat(site.alarms("b1", "discarded"))
-                .singleElement()
-                .satisfies(alarm -> assertThat(alarm.getText()).contains(bag + " has lost 1 tuple, " + tuple));
+        assertThat(site.alarms("b1", "discarded")).singleElement().satisfies(alarm -> assertThat(alarm.getText())
+                .contains(bag + " has lost 1 tuple, " + tuple));
     }
 
     @Test

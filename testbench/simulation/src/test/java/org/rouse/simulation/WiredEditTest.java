@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.coordinator.Consent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.Consent;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.PartState;
@@ -58,8 +58,8 @@ class WiredEditTest {
 
     @Test
     void itGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
-        assertThatThrownBy(() ->
-                        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE)))
+        assertThatThrownBy(() -> site.await(
+                        site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE)))
                 .hasMessageContaining("its present gateway could still write that after the move");
 
         drive.refusesWrites = false;
@@ -73,8 +73,8 @@ class WiredEditTest {
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 1m");
 
-        assertThatThrownBy(
-                        () -> site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE)))
+        assertThatThrownBy(() ->
+                        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE)))
                 .hasMessageContaining("would end so brief a hold");
         site.pass(60);
         site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE));

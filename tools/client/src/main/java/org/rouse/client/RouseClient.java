@@ -157,7 +157,8 @@ public final class RouseClient {
     }
 
     private AppliedSite apply(String field, Object files, String why, long base, Waivers waivers) {
-        Map<String, Object> site = new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", waivers.abandonsHolds()));
+        Map<String, Object> site =
+                new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", waivers.abandonsHolds()));
         // Release 0.3.0 rejects a field that it does not know.
         site.putAll(Map.of("disarm", waivers.disarm(), "drop_tuples", waivers.dropTuples()));
         site.values().removeIf(List.of()::equals);

@@ -1,34 +1,20 @@
 package org.rouse.site;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
-import org.rouse.rules.Placeholders;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 
-/** Expands and checks the lines that read the bag {@code health}. */
+/** Checks the lines that read the bag {@code health}. */
 final class HealthLines {
     private static final List<String> STATES =
             Stream.of(Fitness.values()).map(Fitness::toString).toList();
 
     private HealthLines() {}
-
-    /** Here alone a string is filled in, since it is the name of a device. */
-    static Line.Seek filled(Line.Seek line, Templates.Turn turn) {
-        List<Line.Field> fields = new ArrayList<>(line.fields());
-        String device = device(line);
-        if (device != null) {
-            String name =
-                    Placeholders.fill(device, variable -> turn.values().getOrDefault(variable, "{" + variable + "}"));
-            fields.set(0, new Line.Field(fields.get(0).variable(), Condition.equalTo(Value.of(name))));
-        }
-        return new Line.Seek(line.verb(), Names.health(Names.building(turn.fill(line.bag()))), fields);
-    }
 
     static @Nullable String objection(Line.Seek line, Inventory inventory) {
         if (line.fields().size() != 2) {

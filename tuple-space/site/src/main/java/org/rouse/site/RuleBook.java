@@ -82,7 +82,7 @@ final class RuleBook {
                         "taken",
                         () -> name + " is already the bag of a device or is built in; choose another name");
             } else if (claim("bag", name, bagPlaces, file, template.line())) {
-                bags.add(new StoreBag(name, template.holds()));
+                bags.add(new StoreBag(name, strings(turn, file, template.line()).filled(template.holds())));
             }
         });
     }
@@ -106,7 +106,8 @@ final class RuleBook {
         List<Line> lines = written.lines();
         for (int position = 0; position < lines.size() && templates.hasRoom(); position++) {
             int number = template.lineNumbers().get(position);
-            for (Line line : expanded(lines.get(position), template.filters().get(position), turn, file, number)) {
+            Line filled = strings(turn, file, number).filled(lines.get(position));
+            for (Line line : expanded(filled, template.filters().get(position), turn, file, number)) {
                 weight.add(
                         1,
                         lineBytes[position] + requireNonNullElse(line.bag(), "").length());
@@ -138,6 +139,10 @@ final class RuleBook {
         }
     }
 
+    private TemplateStrings strings(Templates.Turn turn, String file, int number) {
+        return new TemplateStrings(turn, file, number, mistakes, warnings, weight);
+    }
+
     private List<Line> expanded(Line line, Where where, Templates.Turn turn, String file, int number) {
         if (line.bag() == null) {
             return List.of(line);
@@ -155,7 +160,7 @@ final class RuleBook {
             return each;
         }
         if (line instanceof Line.Seek seek && Names.isHealth(requireNonNull(line.bag()))) {
-            return List.of(HealthLines.filled(seek, turn));
+            return List.of(seek.on(Names.health(Names.building(bag))));
         }
         SiteDevice named = inventory.device(bag);
         if (named != null && named.outOfService()) {

@@ -1,14 +1,10 @@
 package org.rouse.site;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
@@ -41,7 +37,6 @@ public record SiteDifference(
                         : after.timeZone().getId(),
                 withoutEffect);
     }
-
 
     private static <T> Changes changes(
             @Nullable Site before,

@@ -98,7 +98,6 @@ class SiteFolderTest {
                 .startsWith("rules/x.rules: this file is empty");
     }
 
-
     private Site load() {
         return SiteLoader.load(SiteFiles.read(folder));
     }

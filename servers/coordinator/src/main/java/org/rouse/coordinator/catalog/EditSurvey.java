@@ -1,12 +1,5 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.messages.proto.BagContents;
-import org.rouse.messages.proto.DeviceRow;
-import org.rouse.messages.Protos;
-import org.rouse.coordinator.plans.TupleLosses;
-import org.rouse.coordinator.plans.Disarming;
-import org.rouse.coordinator.plans.PlanChange;
-import org.rouse.coordinator.Consent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,11 +7,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.Strandings;
+import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.BagContents;
+import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
@@ -44,21 +44,27 @@ final class EditSurvey {
     private final CatalogHost host;
     private final Loop loop;
     private final Strandings strandings;
- private final Disarming disarming;
- private final TupleLosses losses;
+    private final Disarming disarming;
+    private final TupleLosses losses;
     private final Runnable clear;
     private final Consumer<Result> refusal;
     private final Deque<Runnable> questions = new ArrayDeque<>();
     private final List<String> stranded = new ArrayList<>();
     private final List<String> harmed = new ArrayList<>();
- private boolean strandsHolds;
+    private boolean strandsHolds;
 
-    EditSurvey(CatalogHost host, Loop loop, List<PlanChange> changes, Consent consent, Runnable clear, Consumer<Result> refusal) {
+    EditSurvey(
+            CatalogHost host,
+            Loop loop,
+            List<PlanChange> changes,
+            Consent consent,
+            Runnable clear,
+            Consumer<Result> refusal) {
         this.host = host;
         this.loop = loop;
         strandings = new Strandings(consent.abandonsHolds() ? List.of() : changes);
- disarming = new Disarming(changes, consent);
- losses = new TupleLosses(changes, consent);
+        disarming = new Disarming(changes, consent);
+        losses = new TupleLosses(changes, consent);
         this.clear = clear;
         this.refusal = refusal;
         strandings
@@ -88,12 +94,15 @@ final class EditSurvey {
                 told.set(
                         told.size() - 1,
                         told.get(told.size() - 1)
-                                + (strandsHolds ? ". 'rouse holds --release OWNER' ends all the holds of one owner" : "")
+                                + (strandsHolds
+                                        ? ". 'rouse holds --release OWNER' ends all the holds of one owner"
+                                        : "")
                                 + "; if a device cannot be reached any more, --abandon-holds applies the site regardless");
             }
             told.addAll(harmed.subList(0, Math.min(harmed.size(), MOST_TOLD)));
             if (!questions.isEmpty() || harmed.size() > MOST_TOLD) {
-                told.add("there may be more, which 'rouse plan' lists; --disarm also takes a template's name, and both flags a glob");
+                told.add(
+                        "there may be more, which 'rouse plan' lists; --disarm also takes a template's name, and both flags a glob");
             }
             refusal.accept(CatalogLeader.mistakes(told));
         }

@@ -1,9 +1,5 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.coordinator.proto.CatalogRequest;
-import org.rouse.coordinator.plans.IdleEdits;
-import org.rouse.coordinator.plans.PlanChange;
-import org.rouse.coordinator.Consent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,15 +12,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
+import org.rouse.coordinator.plans.IdleEdits;
 import org.rouse.coordinator.plans.LostAddresses;
 import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.Refit;
 import org.rouse.coordinator.plans.RuleMoves;
-import org.rouse.coordinator.plans.Strandings;
 import org.rouse.coordinator.proto.CatalogReply;
+import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
@@ -49,7 +48,7 @@ import org.rouse.site.SiteMistakes;
 final class SiteEditor {
     private static final int MOST_OPEN = 8;
     private static final int MOST_BUILDINGS = 2000;
- private static final int MOST_IDLE_EDITS = 1000;
+    private static final int MOST_IDLE_EDITS = 1000;
 
     private final CatalogState state;
     private final CatalogLeader leader;
@@ -168,7 +167,8 @@ final class SiteEditor {
                 }
             };
             List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
-            draft.summary.addAllWarnings(IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
+            draft.summary.addAllWarnings(
+                    IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
             Runnable surveying = new EditSurvey(host, loop, changes, edit.consent, carrying, refusal)::askNext;
             return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
@@ -342,7 +342,9 @@ final class SiteEditor {
     /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
     private record Edit(
             long request,
-            StoredSite site, Consent consent, boolean onlyChecks,
+            StoredSite site,
+            Consent consent,
+            boolean onlyChecks,
             Consumer<Result> answer,
             long id,
             List<Consumer<Boolean>> whenOver) {}

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.mending;
 
-import org.rouse.coordinator.Consent;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +17,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
@@ -174,7 +174,8 @@ public final class Backups {
                 .setEpoch(RestoredEpoch.toPass(backup, wallUs) + 1)
                 .build();
         SiteFiles files = SiteFiles.of(backup.getFilesMap());
-        Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, Consent.ALL);
+        Supplier<CompletableFuture<InstalledSite>> apply =
+                () -> coordinator.apply(files, who, why, 0, units, Consent.ALL);
         return checkVersion(backup)
                 .thenCompose(readable -> revokeAgain(backup.getRevocations(), who))
                 .thenCompose(revoked -> makeShards(buildings, former, who))

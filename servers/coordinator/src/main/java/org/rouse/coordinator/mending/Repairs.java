@@ -1,10 +1,10 @@
 package org.rouse.coordinator.mending;
 
-import org.rouse.coordinator.Consent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;

@@ -3,7 +3,6 @@ package org.rouse.coordinator.plans;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Consent;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
@@ -26,7 +26,6 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.Fittings;
-import org.rouse.shard.state.Units;
 
 /**
  * The safety rules that a change of the site would disarm. A rule is disarmed if it goes or loses its priority, if it no longer
@@ -100,7 +99,9 @@ public final class Disarming {
             if (after != null && needs != null) {
                 boolean isSameUnit = Units.hardwareId(before) == Units.hardwareId(after);
                 for (String rule : Objects.requireNonNull(rulesByDevice.get(after.getName()))) {
-                    threaten(before, new Threat(rule, after.getName() + " would take no part until " + needs, isSameUnit));
+                    threaten(
+                            before,
+                            new Threat(rule, after.getName() + " would take no part until " + needs, isSameUnit));
                 }
             }
         }
@@ -129,8 +130,9 @@ public final class Disarming {
             for (Rule rule : safetyRules(change.after())) {
                 Set<String> bags = bagsOf(rule);
                 bagsByRule.put(rule.name(), bags);
-                bags.forEach(bag ->
-                        rulesByBag.computeIfAbsent(bag, any -> new ArrayList<>()).add(bags));
+                bags.forEach(bag -> rulesByBag
+                        .computeIfAbsent(bag, any -> new ArrayList<>())
+                        .add(bags));
             }
         }
         for (PlanChange change : changes) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
@@ -21,8 +20,9 @@ public final class IdleEdits {
             change.before().getBagsList().forEach(bag -> bags.put(bag.getName(), bag));
             for (StoreBagSpec bag : change.after().getBagsList()) {
                 if (!bags.getOrDefault(bag.getName(), bag).equals(bag)) {
-                    edits.add(bag.getName() + " keeps the tuples that it has, since holds is put only when a bag is made;"
-                            + " change them with 'rouse txn'");
+                    edits.add(
+                            bag.getName() + " keeps the tuples that it has, since holds is put only when a bag is made;"
+                                    + " change them with 'rouse txn'");
                 }
             }
             for (DeviceSpec before : change.before().getDevicesList()) {

@@ -11,13 +11,12 @@ import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.Fittings;
-import org.rouse.shard.state.Succession;
 import org.rouse.site.Site;
 
 /** What the catalog would make of a change from one site to another, worked out without a cluster. */
 public final class SiteChangePreview {
     private final List<PlanChange> changes;
- private final Strandings strandings;
+    private final Strandings strandings;
     private final RuleMoves moves;
     private final Map<String, String> renames = new HashMap<>();
     private final Set<String> names = new HashSet<>();
@@ -31,7 +30,7 @@ public final class SiteChangePreview {
         List<StoredPlan> changed = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of())
                 .changedPlans();
         changes = PlanChange.between(first.changedPlans(), changed);
- strandings = new Strandings(changes);
+        strandings = new Strandings(changes);
         moves = new RuleMoves(first.changedPlans(), changed);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
         devices(first.changedPlans()).forEach(device -> earlier.put(Units.hardwareId(device), device));
@@ -46,10 +45,10 @@ public final class SiteChangePreview {
     }
 
     public List<PlanChange> changes() {
- return changes;
- }
+        return changes;
+    }
 
- public Strandings strandings() {
+    public Strandings strandings() {
         return strandings;
     }
 

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.ModbusMappings;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
@@ -62,7 +61,6 @@ public final class Strandings {
                             || Fittings.pointsDigest(before) != Fittings.pointsDigest(after)
                             || after.getPointsList().stream().anyMatch(this::getsAFirstValue);
         }
-
 
         private boolean getsAFirstValue(PointSpec point) {
             PointSpec was = actuator(before, point.getName());
@@ -142,8 +140,8 @@ public final class Strandings {
     }
 
     private void compare(PlanChange plan) {
- BuildingPlan old = plan.before();
- Succession succession = plan.succession();
+        BuildingPlan old = plan.before();
+        Succession succession = plan.succession();
         if (!succession.unseated().isEmpty()) {
             reseated.put(old.getBuilding(), old.getVersion());
         }

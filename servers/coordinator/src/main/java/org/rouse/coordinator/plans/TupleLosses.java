@@ -42,6 +42,7 @@ public final class TupleLosses {
         return lost.isEmpty() && unread == 0
                 ? List.of()
                 : List.of(discard.describe("would lose", lost, lost.size() + unread)
-                        + "; a rollback would not bring them back. Move or take them first, or give --drop-tuples " + bag);
+                        + "; a rollback would not bring them back. Move or take them first, or give --drop-tuples "
+                        + bag);
     }
 }

@@ -1,8 +1,5 @@
 package org.rouse.shard.editing;
 
-import org.rouse.messages.proto.Alarm;
-import org.rouse.tuples.Entry;
-import org.rouse.tuples.Tuple;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -12,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.StoreBagSpec;
@@ -25,6 +23,8 @@ import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Succession;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
 
 /**
  * Logs a new plan once nothing is under way on the bags whose meaning it changes. A commit that was promised under the old plan
@@ -52,7 +52,12 @@ public final class Changeover {
     private Set<TxnId> inDoubt = Set.of();
 
     /** {@code leaving} and {@code bags} have the names of the plan in force. */
-    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames, List<Discard> discards) {}
+    private record Wanted(
+            BuildingPlan plan,
+            Set<String> bags,
+            List<String> leaving,
+            Map<String, String> renames,
+            List<Discard> discards) {}
 
     public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
         this.release = release;
@@ -74,7 +79,8 @@ public final class Changeover {
                 old.devices().keySet().stream()
                         .filter(name -> succession.heirOf(name) == null)
                         .toList(),
-                succession.renames(), Discard.allOf(old.source(), plan, succession));
+                succession.renames(),
+                Discard.allOf(old.source(), plan, succession));
         participant.sweeps().reopen();
         closedSinceUs = OPEN;
         patienceUs = FIRST_PATIENCE_US;
@@ -124,7 +130,7 @@ public final class Changeover {
             }
         }
         reportDiscards(next);
- participant.devices().rename(next.renames);
+        participant.devices().rename(next.renames);
         List<String> newcomers = newcomers(next);
         tenure.log().record(Fact.newBuilder().setInstalled(next.plan).setRenamesHealth(!next.renames.isEmpty()));
         for (String device : newcomers) {
@@ -156,7 +162,9 @@ public final class Changeover {
                                     .setKind("discarded")
                                     .setSubject(tenure.building())
                                     .setText("in version " + next.plan.getVersion() + " " + losses.get(0)
-                                            + (losses.size() > 1 ? "; so have " + (losses.size() - 1) + " more bags" : ""))
+                                            + (losses.size() > 1
+                                                    ? "; so have " + (losses.size() - 1) + " more bags"
+                                                    : ""))
                                     .setSinceUs(tenure.loop().wallUs())));
         }
     }

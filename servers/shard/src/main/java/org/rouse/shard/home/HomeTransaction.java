@@ -66,6 +66,9 @@ public final class HomeTransaction {
     private boolean wasMeeting;
     private boolean met;
     private boolean passedDryRound;
+    /** Set once a round has met a fault. Only then are counters held while devices vote, to find out whether it stands. */
+    private boolean bindsAsWritten;
+
     private boolean ended;
     private boolean worthRecording;
     private Progress obstacle = Progress.newBuilder()
@@ -265,7 +268,14 @@ public final class HomeTransaction {
         }
         obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
-            abort(why);
+            if (step >= 0 && !course.trial && script.mayFaultOutOfOrder(step)) {
+                bindsAsWritten = true;
+                endRound();
+                backtracking.reset();
+                start();
+            } else {
+                abort(why);
+            }
             return;
         }
         if (why.getStatus() == Progress.Status.UNMET && step >= 0 && !inWhen && (course.trial || !choices.isEmpty())) {
@@ -420,7 +430,9 @@ public final class HomeTransaction {
                 nextCourse = course;
                 return;
             }
-            if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
+            if (bindsAsWritten) {
+                script = script.asWritten(tenure.building());
+            } else if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
             boolean dry = !passedDryRound && home.meetings.needsDryRound(work, script);

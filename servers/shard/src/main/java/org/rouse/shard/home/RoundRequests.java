@@ -135,7 +135,8 @@ final class RoundRequests {
         if (step >= 0) {
             request.addAllBindings(values.toBindWith(goal))
                     .setSkip(transaction.backtracking.skip(step))
-                    .setEndsAtAFault(!transaction.isOnTrial() && script.endsAtAFault(step))
+                    .setEndsAtAFault(!transaction.isOnTrial()
+                            && !script.steps().get(step).when())
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
             if (!share.isHome()) {

@@ -1,5 +1,7 @@
 package org.rouse.shard.home;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Interlock;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 
@@ -118,7 +121,7 @@ record Script(
                 bag -> !otherBuildings.isEmpty() && !building(home, bag).equals(home));
         cut(home, phases.lateApartFrom(atHome), false, steps);
         cut(home, atHome, false, steps);
-        return new Script(
+        Script phased = new Script(
                 lines,
                 steps,
                 early,
@@ -130,6 +133,7 @@ record Script(
                 Interlock.ties(when, actions, takesAnEvent),
                 homeBags,
                 otherBuildings);
+        return steps.size() > 1 && phased.mayPassOverAFault() ? phased.asWritten(home) : phased;
     }
 
     static String building(String home, String bag) {
@@ -149,6 +153,14 @@ record Script(
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+    }
+
+    /** With every line bound in the order in which it is written, before the devices are asked. */
+    Script asWritten(String home) {
+        List<Step> written = new ArrayList<>(steps.subList(0, whenSteps()));
+        int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
+        cut(home, lines.subList(firstAction, lines.size()), false, written);
+        return new Script(lines, written, written.size(), false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
     }
 
     Script allEarly() {
@@ -197,31 +209,50 @@ record Script(
                 .toList();
     }
 
-    /**
-     * Whether a choice with which a line of this step cannot be worked out aborts the transaction. In {@code when} it is just no
-     * match. Nor may it abort while an {@code if} that is written above, but bound later, could still rule that choice out.
-     */
-    boolean endsAtAFault(int index) {
+    /** Whether this step may have met a fault with a choice that the lines, taken in their written order, would never come to. */
+    boolean mayFaultOutOfOrder(int index) {
         Step step = steps.get(index);
-        if (step.when) {
-            return false;
-        }
-        Set<Line> laterIfs = Collections.newSetFromMap(new IdentityHashMap<>(0));
-        for (Step later : steps.subList(index + 1, steps.size())) {
-            later.lines.stream().filter(Line.If.class::isInstance).forEach(laterIfs::add);
-        }
-        if (laterIfs.isEmpty()) {
-            return true;
-        }
-        Set<Line> left = Collections.newSetFromMap(new IdentityHashMap<>());
-        step.lines.stream().filter(line -> !(line instanceof Line.Seek)).forEach(left::add);
-        for (Line line : lines) {
-            left.remove(line);
-            if (laterIfs.contains(line)) {
-                break;
+        return !step.when
+                && step.lines.stream().anyMatch(Script::calculates)
+                && !steps.stream().flatMap(each -> each.lines.stream()).toList().equals(lines);
+    }
+
+    /**
+     * Whether a choice could be ruled out before a line that is written higher up has been worked out with it. That line's fault
+     * would never be met.
+     */
+    private boolean mayPassOverAFault() {
+        Map<Line, Integer> places = new IdentityHashMap<>();
+        lines.forEach(line -> places.put(line, places.size()));
+        Set<String> given = new HashSet<>();
+        Set<String> chosen = new HashSet<>();
+        int lowestTest = -1;
+        for (Step step : steps) {
+            for (Line line : step.lines) {
+                if (requireNonNull(places.get(line)) < lowestTest
+                        && calculates(line)
+                        && !Collections.disjoint(line.variables(), chosen)) {
+                    return true;
+                }
             }
+            for (Line line : step.lines) {
+                if (step.when) {
+                    given.addAll(line.variables());
+                } else if (!(line instanceof Line.Put)) {
+                    lowestTest = Math.max(lowestTest, requireNonNull(places.get(line)));
+                    chosen.addAll(line.variables());
+                }
+            }
+            chosen.removeAll(given);
         }
-        return left.isEmpty();
+        return false;
+    }
+
+    private static boolean calculates(Line line) {
+        List<Expression> values = line instanceof Line.If test
+                ? List.of(test.left(), test.right())
+                : line instanceof Line.Put put ? put.fields() : List.of();
+        return values.stream().anyMatch(Expression.Operation.class::isInstance);
     }
 
     /**

@@ -1,8 +1,8 @@
 package org.rouse.cli.asking;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.client.Device;
 import org.rouse.client.RouseClient;
@@ -16,15 +16,16 @@ public final class AllDevices {
 
     /** In order of name. It fails if a building does not answer. */
     public static List<Device> of(RouseClient client) {
- return in(null, client);
- }
+        return in(null, client);
+    }
 
- /** The same of one building, unless that is null. */
- public static List<Device> in(@Nullable String building, RouseClient client) {
+    /** The same of one building, unless that is null. */
+    public static List<Device> in(@Nullable String building, RouseClient client) {
         List<Device> devices = new ArrayList<>();
         Rows<Device> page;
         do {
-            page = client.devices(building,
+            page = client.devices(
+                    building,
                     devices.isEmpty() ? "" : devices.get(devices.size() - 1).name(),
                     PAGE,
                     null);

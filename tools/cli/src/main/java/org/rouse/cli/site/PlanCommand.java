@@ -1,6 +1,5 @@
 package org.rouse.cli.site;
 
-import org.rouse.coordinator.plans.IdleEdits;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
+import org.rouse.coordinator.plans.IdleEdits;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDifference;
@@ -60,8 +60,9 @@ public final class PlanCommand implements Callable<Integer> {
         long base = status.siteVersion();
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
         SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
-        SiteDifference difference = SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
- Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
+        SiteDifference difference =
+                SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
+        Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : new Forecast.Before(
@@ -108,8 +109,8 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Cannot be applied until their events are taken", "point", plan.upheaval.lostEvents());
         list(lines, "Cannot be applied while these are disabled", "rule", plan.upheaval.strandedOrders());
         list(lines, "Cannot be applied without --disarm", "reason", plan.upheaval.disarmedRules());
- list(lines, "Cannot be applied without --drop-tuples", "bag", plan.upheaval.lostTuples());
- list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
+        list(lines, "Cannot be applied without --drop-tuples", "bag", plan.upheaval.lostTuples());
+        list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
                 lines,

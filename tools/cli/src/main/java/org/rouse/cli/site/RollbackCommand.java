@@ -60,7 +60,7 @@ public final class RollbackCommand implements Callable<Integer> {
                 ("back to version " + wanted + " " + why).strip(),
                 versions.get(versions.size() - 1).version(),
                 harm.waivers());
- applied.warnings().forEach(warning -> output.progress("warning: " + warning));
+        applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,
                 () -> "Version " + applied.version() + " is in force, with the files of version " + wanted + ".");

@@ -1,12 +1,5 @@
 package org.rouse.cli.site;
 
-import org.rouse.cli.asking.Together;
-import org.rouse.coordinator.plans.TupleLosses;
-import org.rouse.coordinator.plans.Disarming;
-import org.rouse.coordinator.Consent;
-import org.rouse.messages.proto.DeviceRow;
-import org.rouse.tuples.Tuple;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,20 +10,27 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rouse.cli.asking.ActiveHolds;
 import org.rouse.cli.asking.AllDevices;
+import org.rouse.cli.asking.Together;
 import org.rouse.client.Bag;
 import org.rouse.client.Device;
 import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
+import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.plans.Disarming;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.coordinator.plans.Strandings;
+import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.Unit;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
+import org.rouse.tuples.Tuple;
 import org.rouse.wire.HardwareId;
 
 /**
@@ -55,9 +55,12 @@ record Upheaval(
         List<String> unknownHolds,
         List<String> pendingParts,
         List<String> lostEvents,
-        List<String> strandedOrders, List<String> disarmedRules, List<String> lostTuples) {
-    static final Upheaval NONE =
-            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        List<String> strandedOrders,
+        List<String> disarmedRules,
+        List<String> lostTuples) {
+    static final Upheaval NONE = new Upheaval(
+            List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of());
 
     private static final int OLDEST_LOCKS = 1_000;
     private static final int MOST_UNITS = 1_000;

@@ -1,0 +1,110 @@
+package org.rouse.site;
+
+import java.util.List;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
+import org.rouse.rules.Spelling;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** Fills a template's variables into the strings of one of its lines. Any other braces are text. */
+final class TemplateStrings {
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\{([\\p{L}\\p{M}\\p{Nd}_-]+)}");
+
+    private final Templates.Turn turn;
+    private final String file;
+    private final int number;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
+    private final SiteWeight weight;
+
+    TemplateStrings(
+            Templates.Turn turn,
+            String file,
+            int number,
+            SiteFindings mistakes,
+            SiteFindings warnings,
+            SiteWeight weight) {
+        this.turn = turn;
+        this.file = file;
+        this.number = number;
+        this.mistakes = mistakes;
+        this.warnings = warnings;
+        this.weight = weight;
+    }
+
+    Line filled(Line line) {
+        if (line instanceof Line.Seek seek) {
+            return new Line.Seek(
+                    seek.verb(),
+                    seek.bag(),
+                    seek.fields().stream().map(this::filled).toList());
+        }
+        if (line instanceof Line.If test) {
+            return new Line.If(filled(test.left()), test.relation(), filled(test.right()), test.orUnordered());
+        }
+        Line.Put put = (Line.Put) line;
+        return put.withFields(put.fields().stream().map(this::filled).toList());
+    }
+
+    /** The same list if no string has a variable, since a template's bags then share it. */
+    List<Tuple> filled(List<Tuple> tuples) {
+        List<Tuple> filled = tuples.stream()
+                .map(tuple ->
+                        new Tuple(tuple.fields().stream().map(this::filled).toList()))
+                .toList();
+        return filled.equals(tuples) ? tuples : filled;
+    }
+
+    private Line.Field filled(Line.Field field) {
+        return field.condition() instanceof Condition.Compare compare && compare.operand() instanceof Value.Text
+                ? new Line.Field(field.variable(), new Condition.Compare(compare.relation(), filled(compare.operand())))
+                : field;
+    }
+
+    /** An operator takes only numbers, so no string stands inside one. */
+    private Expression filled(Expression expression) {
+        return expression instanceof Expression.Literal literal && literal.value() instanceof Value.Text
+                ? new Expression.Literal(filled(literal.value()))
+                : expression;
+    }
+
+    private Value filled(Value value) {
+        if (turn.values().isEmpty()
+                || !(value instanceof Value.Text text)
+                || text.text().indexOf('{') < 0) {
+            return value;
+        }
+        String filled =
+                PLACEHOLDER.matcher(text.text()).replaceAll(found -> Matcher.quoteReplacement(valueOf(found.group(1))));
+        if (!Limits.fitsIn(filled, Limits.STRING_BYTES)) {
+            mistakes.add(
+                    file,
+                    number,
+                    "string",
+                    () -> "with " + turn.last() + " filled in, a string has more than " + Limits.STRING_BYTES
+                            + " bytes");
+            return value;
+        }
+        weight.add(0, Math.max(0, filled.length() - text.text().length()));
+        return Value.of(filled);
+    }
+
+    private String valueOf(String variable) {
+        String value = turn.values().get(Spelling.composed(variable));
+        if (value == null) {
+            warnings.add(
+                    file,
+                    number,
+                    "{" + variable,
+                    () -> "{" + variable + "} stays in its string as it is, since the template's variables are "
+                            + new TreeSet<>(turn.values().keySet()));
+        }
+        return value == null ? "{" + variable + "}" : value;
+    }
+}
