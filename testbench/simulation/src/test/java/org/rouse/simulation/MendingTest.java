@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
+import org.rouse.coordinator.mending.Backups;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
@@ -151,6 +153,17 @@ class MendingTest {
                 .contains("b1/lamp UNHEARD")
                 .anyMatch(found -> found.startsWith("b1/fan"));
         shop.commit("put b2/notes (1)");
+    }
+
+    @Test
+    void aBackupWhoseCutAnotherHasTakenOverIsThrownAway() throws IOException {
+        Workshop shop = new Workshop(folder);
+        Backups backups = new Backups(shop.node());
+        var first = backups.take(0, page -> CompletableFuture.completedFuture(null));
+        var second = backups.take(0, page -> CompletableFuture.completedFuture(null));
+
+        assertThatThrownBy(() -> shop.await(first)).hasMessageContaining("disturbed the backup of b");
+        assertThat(shop.await(second).getBuildingsCount()).isEqualTo(2);
     }
 
     @ParameterizedTest
