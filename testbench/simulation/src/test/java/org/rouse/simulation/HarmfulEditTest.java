@@ -104,6 +104,16 @@ class HarmfulEditTest {
     }
 
     @Test
+    void aNewSafetyRuleMayComeWithThePointThatItNeeds() {
+        SiteFiles edit = edited(
+                files("b1/bell,call", "b1/bell,panic,sensor,boolean,,,,\nb1/bell,call"),
+                "bag b1/notes",
+                "bag b1/notes\nrule panic; priority safety; when; rd b1/bell (\"panic\", true); do; put b1/notes (1); end");
+
+        assertThat(apply(edit, Consent.NONE).changed()).isTrue();
+    }
+
+    @Test
     void aDeviceThatHasNeverJoinedMayBeChanged() {
         SiteFiles planned =
                 EditedCampus.files("b1/lab/fan-z,speed,actuator,number,100,0,,\n" + POINTS, RULES, Map.of());

@@ -3,6 +3,7 @@ package org.rouse.coordinator.plans;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,16 @@ public final class Disarming {
                 }
             }
         }
-        changes.forEach(this::compareDevices);
-        compareRules(changes);
+        List<Rule> inForce = changes.stream()
+                .flatMap(change -> safetyRules(change.before()).stream())
+                .toList();
+        // A plan lists the safety rules of other buildings too, unless an early release made it.
+        Set<String> needed = new HashSet<>();
+        inForce.forEach(rule -> needed.addAll(bagsOf(rule)));
+        changes.forEach(
+                change -> change.before().getSafetyRulesList().forEach(rule -> needed.addAll(rule.getDevicesList())));
+        changes.forEach(change -> compareDevices(change, needed));
+        compareRules(inForce, changes);
     }
 
     /** A sentence for each rule that is disarmed whatever state the devices are in. */
@@ -86,7 +95,8 @@ public final class Disarming {
                 || (row.getHealth().equals(Fitness.SILENT.toString()) && !threat.awaitsItsUnit);
     }
 
-    private void compareDevices(PlanChange change) {
+    /** A device that only a new rule needs leaves nothing less safe than it is. */
+    private void compareDevices(PlanChange change, Set<String> needed) {
         Map<String, List<String>> rulesByDevice = new HashMap<>();
         for (SafetyRule rule : change.after().getSafetyRulesList()) {
             rule.getDevicesList().forEach(device -> rulesByDevice
@@ -95,10 +105,10 @@ public final class Disarming {
         }
         for (DeviceSpec before : change.before().getDevicesList()) {
             DeviceSpec after = heirs.get(before.getName());
-            String needs = after == null || !rulesByDevice.containsKey(after.getName()) ? null : visit(before, after);
+            String needs = after == null || !needed.contains(before.getName()) ? null : visit(before, after);
             if (after != null && needs != null) {
                 boolean isSameUnit = Units.hardwareId(before) == Units.hardwareId(after);
-                for (String rule : Objects.requireNonNull(rulesByDevice.get(after.getName()))) {
+                for (String rule : rulesByDevice.getOrDefault(after.getName(), List.of())) {
                     threaten(
                             before,
                             new Threat(rule, after.getName() + " would take no part until " + needs, isSameUnit));
@@ -123,7 +133,7 @@ public final class Disarming {
                 : "it is installed with its new points";
     }
 
-    private void compareRules(List<PlanChange> changes) {
+    private void compareRules(List<Rule> inForce, List<PlanChange> changes) {
         Map<String, Set<String>> bagsByRule = new HashMap<>();
         Map<String, List<Set<String>>> rulesByBag = new HashMap<>();
         for (PlanChange change : changes) {
@@ -135,16 +145,14 @@ public final class Disarming {
                         .add(bags));
             }
         }
-        for (PlanChange change : changes) {
-            for (Rule rule : safetyRules(change.before())) {
-                Set<String> kept = bagsByRule.get(rule.name());
-                if (kept != null) {
-                    compareBags(rule, kept, rulesByBag);
-                } else if (!isCarriedOn(rule, rulesByBag)
-                        && bagsOf(rule).stream().noneMatch(this::goesOutOfService)
-                        && !consent.mayDisarm(rule.name())) {
-                    ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
-                }
+        for (Rule rule : inForce) {
+            Set<String> kept = bagsByRule.get(rule.name());
+            if (kept != null) {
+                compareBags(rule, kept, rulesByBag);
+            } else if (!isCarriedOn(rule, rulesByBag)
+                    && bagsOf(rule).stream().noneMatch(this::goesOutOfService)
+                    && !consent.mayDisarm(rule.name())) {
+                ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
             }
         }
     }
