@@ -14,7 +14,7 @@
 | Judge from the two sites alone | It refuses the edit that ends a mismatch, and the removal of a dead device, which are cures. |
 | **The rule goes, loses a working device, or one of its devices needs a visit** | Chosen. It costs one page of devices from each building concerned, and only when a plan shows such a change. |
 
-A rule that is renamed or merged is known by its bags. A changed threshold or command is taken as meant: nothing can tell it from a mistake.
+A renamed rule is known by its bags. At first any `safety` rule with those bags passed for it, which let the rule that ends a smoke hold stand in for the one that makes it. Now it takes a new name, and each serves once. A changed threshold or command is taken as meant: nothing can tell it from a mistake.
 
 **The flag.** One `--force` would also pass the harm that its author has not seen. So the flags name the rule or the bag, and `--abandon-holds` implies neither. They travel in the request and not in the log, so they need no cluster version.
 While the catalog's leader still runs 0.3.0 nothing is refused.

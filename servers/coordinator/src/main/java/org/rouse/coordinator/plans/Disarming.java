@@ -1,5 +1,9 @@
 package org.rouse.coordinator.plans;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -133,51 +137,51 @@ public final class Disarming {
                 : "it is installed with its new points";
     }
 
+    /** A rule's successor has its name. Failing that, it is a rule with a new name and all its bags, which succeeds no other. */
     private void compareRules(List<Rule> inForce, List<PlanChange> changes) {
-        Map<String, Set<String>> bagsByRule = new HashMap<>();
-        Map<String, List<Set<String>>> rulesByBag = new HashMap<>();
-        for (PlanChange change : changes) {
-            for (Rule rule : safetyRules(change.after())) {
-                Set<String> bags = bagsOf(rule);
-                bagsByRule.put(rule.name(), bags);
-                bags.forEach(bag -> rulesByBag
-                        .computeIfAbsent(bag, any -> new ArrayList<>())
-                        .add(bags));
-            }
-        }
+        Map<String, Set<String>> bagsByRule = new LinkedHashMap<>();
+        changes.forEach(change -> safetyRules(change.after()).forEach(rule -> bagsByRule.put(rule.name(), bagsOf(rule))));
+        Set<String> newNames = new HashSet<>(bagsByRule.keySet());
+        inForce.forEach(rule -> newNames.remove(rule.name()));
+        Map<String, List<String>> rulesByBag = new HashMap<>();
+        bagsByRule.forEach((rule, bags) -> bags.forEach(
+                bag -> rulesByBag.computeIfAbsent(bag, any -> new ArrayList<>()).add(rule)));
         for (Rule rule : inForce) {
+            List<String> bags = bagsOf(rule).stream().map(this::nameAfter).toList();
+            Supplier<Stream<String>> alike = () -> bags.stream()
+                    .map(bag -> rulesByBag.getOrDefault(bag, List.of()))
+                    .min(Comparator.comparingInt(List::size))
+                    .orElse(List.of())
+                    .stream()
+                    .filter(other -> Objects.requireNonNull(bagsByRule.get(other)).containsAll(bags));
             Set<String> kept = bagsByRule.get(rule.name());
             if (kept != null) {
-                compareBags(rule, kept, rulesByBag);
-            } else if (!isCarriedOn(rule, rulesByBag)
-                    && bagsOf(rule).stream().noneMatch(this::goesOutOfService)
-                    && !consent.mayDisarm(rule.name())) {
-                ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
+                compareBags(rule, kept, alike);
+            } else {
+                alike.get().filter(newNames::contains).findFirst().ifPresentOrElse(newNames::remove, () -> end(rule));
             }
         }
     }
 
-    private void compareBags(Rule rule, Set<String> kept, Map<String, List<Set<String>>> rulesByBag) {
+    /** Where names shift along a row of units, a template's rule for another name takes the unit over. */
+    private void compareBags(Rule rule, Set<String> kept, Supplier<Stream<String>> alike) {
         for (String bag : bagsOf(rule)) {
             DeviceSpec device = devices.get(bag);
             if (device != null
                     && !kept.contains(nameAfter(bag))
                     && !goesOutOfService(bag)
-                    && !isCarriedOn(rule, rulesByBag)) {
+                    && (nameAfter(bag).equals(bag) || alike.get().findAny().isEmpty())) {
                 threaten(device, new Threat(rule.name(), "it would no longer name " + bag, heirs.containsKey(bag)));
             }
         }
     }
 
-    /** Whether a safety rule of any name has all its bags, as after a rename. */
-    private boolean isCarriedOn(Rule rule, Map<String, List<Set<String>>> rulesByBag) {
-        List<String> bags = bagsOf(rule).stream().map(this::nameAfter).toList();
-        return bags.stream()
-                .map(bag -> rulesByBag.getOrDefault(bag, List.of()))
-                .min((some, others) -> some.size() - others.size())
-                .orElse(List.of())
-                .stream()
-                .anyMatch(others -> others.containsAll(bags));
+    /** The rule that a {@code for device} made goes with its device's service. */
+    private void end(Rule rule) {
+        String madeFor = rule.name().substring(rule.name().indexOf(':') + 1);
+        if (!goesOutOfService(madeFor) && !consent.mayDisarm(rule.name())) {
+            ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
+        }
     }
 
     private String nameAfter(String bag) {
