@@ -16,6 +16,7 @@ memory of joins (`EarlySettlings`), and [a known issue](bug-old-bugs-last-throug
 - Heartbeats alone would leave a window before the first one is heard. So every message is now sealed, with zero if the cluster has no identity yet, and one without a seal is taken only from
   a node whose heartbeat shows 0.3.0 or later. 0.3.0 itself does not seal while it founds a cluster.
 - A gateway says what it runs when it asks for a roster and in a session's first batch. One that knows less than version 3 is not heard again until it says otherwise, and has an alarm.
+- A new gateway can tell an old leader only by its roster, which offers wired equipment no lease. That equipment then takes no part, since it would vote and never be written. Radio devices are served as 0.3.0 served them.
 - A backup's format is the cluster's version. It was "the newest, if the image has version 3's fields", which would have made a backup from the middle of this upgrade unreadable to 0.3.0.
 
 **Leadership.** A leader ranks its heirs by the newest cluster version that they know, and only then by the placement. 0.3.0's leaders cannot be asked to yield: they go only to the

@@ -99,6 +99,13 @@ public final class EquipmentHost implements Session.Wired {
 
     private boolean host(Session session, Member member) {
         DeviceSpec spec = member.getSpec();
+        if (!member.getLeased()) {
+            // Its votes would count, and no write could follow.
+            LOG.error(
+                    "{} takes no part, since its building's leader runs a release before 0.3.0. Upgrade the coordinators.",
+                    spec.getName());
+            return false;
+        }
         Equipment equipment = adapter.describe(spec);
         Hosted before = hosted.get(spec.getAddress());
         if (before != null && before.session.equals(session) && before.equipment.equals(equipment)) {

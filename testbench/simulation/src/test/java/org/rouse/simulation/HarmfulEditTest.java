@@ -105,7 +105,9 @@ class HarmfulEditTest {
 
     @Test
     void aRuleOnTheSameBagsDoesNotStandInForOneThatGoes() {
-        String clear = RULES.substring(RULES.indexOf("rule")).replace("smoke for", "clear for").replace("true", "false");
+        String clear = RULES.substring(RULES.indexOf("rule"))
+                .replace("smoke for", "clear for")
+                .replace("true", "false");
         apply(files("bag b1/notes", "bag b1/notes\n" + clear), Consent.NONE);
 
         assertRefused(files("rule smoke", "rule clear"), Consent.NONE, "smoke:b1/lab would be disarmed");
@@ -119,7 +121,9 @@ class HarmfulEditTest {
                 "bag b1/notes\nrule stop for device d in b1/lab/fan-*; priority safety; when; rd b1/notes (1); do; put {d} (\"speed\", 0); end");
         apply(each, Consent.NONE);
 
-        assertThat(apply(edited(each, "(fan-b,b1/gw.*),no", "$1,yes"), Consent.NONE).changed()).isTrue();
+        assertThat(apply(edited(each, "(fan-b,b1/gw.*),no", "$1,yes"), Consent.NONE)
+                        .changed())
+                .isTrue();
     }
 
     @Test

@@ -11,9 +11,14 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.Consent;
+import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Roster;
+import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -54,6 +59,38 @@ class WiredEditTest {
         assertThat(drive.holding(1)).isEqualTo(80);
         assertThat(site.lookUp("k").getParts(0).getState()).isEqualTo(PartState.State.APPLIED);
         assertThat(site.moves("b1/damper")).hasSize(1);
+    }
+
+    @Test
+    void equipmentDoesNotVoteUnderALeaderOfAReleaseThatGrantsNoLease() {
+        drive.refusesWrites = false;
+        site.pass(30);
+        site.campus.wire((gateway, loop) -> withoutLeases(drive.hostAt(gateway, loop, new SplittableRandom(2))));
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, false);
+        site.pass(20);
+
+        Decision decision =
+                site.submit("b1", Urgency.NORMAL, "put b1/fan (\"speed\", 5)").getDecision();
+
+        assertThat(decision.getOutcome()).isEqualTo(Outcome.ABORTED);
+        assertThat(drive.holding(1)).isEqualTo(80);
+    }
+
+    private static Session.Wired withoutLeases(Session.Wired host) {
+        return new Session.Wired() {
+            @Override
+            public Roster opened(Session session, Roster roster) {
+                Roster.Builder old = roster.toBuilder();
+                old.getMembersBuilderList().forEach(member -> member.clearLeased());
+                return host.opened(session, old.build());
+            }
+
+            @Override
+            public void received(Session session, List<ShardItem> items) {
+                host.received(session, items);
+            }
+        };
     }
 
     @Test

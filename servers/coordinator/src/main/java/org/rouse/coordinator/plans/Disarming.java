@@ -1,13 +1,11 @@
 package org.rouse.coordinator.plans;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Consent;
 import org.rouse.messages.Units;
@@ -140,7 +140,8 @@ public final class Disarming {
     /** A rule's successor has its name. Failing that, it is a rule with a new name and all its bags, which succeeds no other. */
     private void compareRules(List<Rule> inForce, List<PlanChange> changes) {
         Map<String, Set<String>> bagsByRule = new LinkedHashMap<>();
-        changes.forEach(change -> safetyRules(change.after()).forEach(rule -> bagsByRule.put(rule.name(), bagsOf(rule))));
+        changes.forEach(
+                change -> safetyRules(change.after()).forEach(rule -> bagsByRule.put(rule.name(), bagsOf(rule))));
         Set<String> newNames = new HashSet<>(bagsByRule.keySet());
         inForce.forEach(rule -> newNames.remove(rule.name()));
         Map<String, List<String>> rulesByBag = new HashMap<>();
@@ -153,7 +154,8 @@ public final class Disarming {
                     .min(Comparator.comparingInt(List::size))
                     .orElse(List.of())
                     .stream()
-                    .filter(other -> Objects.requireNonNull(bagsByRule.get(other)).containsAll(bags));
+                    .filter(other ->
+                            Objects.requireNonNull(bagsByRule.get(other)).containsAll(bags));
             Set<String> kept = bagsByRule.get(rule.name());
             if (kept != null) {
                 compareBags(rule, kept, alike);

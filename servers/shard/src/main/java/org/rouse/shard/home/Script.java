@@ -18,8 +18,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.rouse.messages.proto.Op;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Expression;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 
@@ -160,7 +160,18 @@ record Script(
         List<Step> written = new ArrayList<>(steps.subList(0, whenSteps()));
         int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
         cut(home, lines.subList(firstAction, lines.size()), false, written);
-        return new Script(lines, written, written.size(), false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
+        return new Script(
+                lines,
+                written,
+                written.size(),
+                false,
+                exact,
+                sent,
+                width,
+                staged,
+                interlocked,
+                homeBags,
+                otherBuildings);
     }
 
     Script allEarly() {
@@ -222,7 +233,7 @@ record Script(
      * would never be met.
      */
     private boolean mayPassOverAFault() {
-        Map<Line, Integer> places = new IdentityHashMap<>();
+        IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
         lines.forEach(line -> places.put(line, places.size()));
         Set<String> given = new HashSet<>();
         Set<String> chosen = new HashSet<>();
