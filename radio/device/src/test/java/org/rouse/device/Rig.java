@@ -61,6 +61,8 @@ final class Rig {
     int epoch = 1;
     int incarnation;
     int frames;
+    long newestCount;
+    long newestCountUs;
 
     private long newestSample;
     private long newestNumber;
@@ -77,6 +79,8 @@ final class Rig {
                 newestSample = item instanceof Uplink.Sample sample ? sample.number() : newestSample;
                 newestNumber = item instanceof Uplink.Vote vote ? vote.number() : newestNumber;
             }
+            newestCount = received.count();
+            newestCountUs = board.nowUs;
             frames++;
         };
     }

@@ -84,11 +84,12 @@ public sealed interface Downlink {
      * trip from that one bounds the error.
      *
      * @param shared the stage's timed holds count from its start, and not from when each is heard
+     * @param atLeast the stage may be any amount older, since its shard has been without power
      * @param ms the stage's age when the gateway made the frame
      * @param heardCount the count of the device's newest frame, or {@link #NONE_HEARD}
      * @param heardAgoMs how long before it made this frame the gateway heard that one
      */
-    record StageAge(boolean shared, long ms, long heardCount, long heardAgoMs) {
+    record StageAge(boolean shared, boolean atLeast, long ms, long heardCount, long heardAgoMs) {
         public static final long NONE_HEARD = -1;
     }
 

@@ -185,7 +185,7 @@ public final class DownlinkPacker {
             ValueCodec.write(out, value);
         }
         if (age != null) {
-            out.varint(age.ms() << 1 | (age.shared() ? 1 : 0))
+            out.varint(age.ms() << 2 | (age.atLeast() ? 2 : 0) | (age.shared() ? 1 : 0))
                     .varint(age.heardCount() + 1)
                     .varint(age.heardAgoMs());
         }

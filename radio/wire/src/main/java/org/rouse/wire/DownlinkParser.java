@@ -128,7 +128,7 @@ final class DownlinkParser {
 
     private Downlink.StageAge stageAge() {
         long head = in.number();
-        return new Downlink.StageAge((head & 1) != 0, head >> 1, in.number() - 1, in.number());
+        return new Downlink.StageAge((head & 1) != 0, (head & 2) != 0, head >> 2, in.number() - 1, in.number());
     }
 
     private Downlink welcome() {

@@ -36,7 +36,8 @@ final class Items {
                         number(),
                         ack(),
                         random.nextBoolean() ? null : value(),
-                        new Downlink.StageAge(random.nextBoolean(), natural(), natural() - 1L, natural()));
+                        new Downlink.StageAge(
+                                random.nextBoolean(), random.nextBoolean(), natural(), natural() - 1L, natural()));
             case 5 -> new Downlink.Briefing(device, natural(), brief());
             case 6 -> random.nextBoolean() ? new Downlink.Rest(device) : new Downlink.Turn(device, random.nextInt(20));
             case 7 -> new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0);

@@ -78,7 +78,9 @@ class VectorsTest {
                 "D6",
                 new Downlink.Welcome(
                         3, NONCE, 2, 301, List.of(4), List.of(new Downlink.Held(0, 76800, Value.of("on")))));
-        down("D7", new Downlink.Commit(3, 300, Downlink.Ack.NOW, null, new Downlink.StageAge(true, 13_000, 6, 40)));
+        down(
+                "D7",
+                new Downlink.Commit(3, 300, Downlink.Ack.NOW, null, new Downlink.StageAge(true, false, 13_000, 6, 40)));
     }
 
     private void uplinkPayloads() {

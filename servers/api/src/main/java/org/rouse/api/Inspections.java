@@ -145,7 +145,10 @@ final class Inspections {
                 && parts.stream().allMatch(part -> part.getReleased() || part.getActedUs() != 0);
         List<String> dropped = whole.getDroppedList().stream().distinct().toList();
         List<String> superseded = whole.getSupersededList().stream().distinct().toList();
-        return whole.clearDropped()
+        List<String> apart = whole.getApartList().stream().distinct().toList();
+        return whole.clearApart()
+                .addAllApart(apart)
+                .clearDropped()
                 .addAllDropped(dropped)
                 .clearSuperseded()
                 .addAllSuperseded(superseded)

@@ -31,6 +31,9 @@ final class Views {
         JsonWriter.objects(json, "parts", answer.getPartsList(), part -> {
             json.writeStringField("device", part.getDevice());
             json.writeStringField("state", Protos.word(part.getState()));
+            if (!part.getApart().isEmpty()) {
+                json.writeStringField("apart", part.getApart());
+            }
         });
     }
 

@@ -699,6 +699,7 @@ components:
         parts: {type: array, items: {$ref: "#/components/schemas/TimelinePart"}}
         dropped: {type: array, items: {type: string}}
         superseded: {type: array, items: {type: string}}
+        apart: {type: array, items: {type: string}, description: A sentence for each part that did not stand together with a timed hold of its stage.}
     TimelinePart:
       type: object
       properties:
@@ -813,6 +814,7 @@ components:
       properties:
         device: {type: string}
         state: {type: string, enum: [pending, applied, overdue, dropped, superseded]}
+        apart: {type: string, description: "Only if the part did not stand together with a timed hold of its stage, or may not have. It says why."}
     Tuple:
       type: array
       description: Strings, booleans and exact decimal numbers.

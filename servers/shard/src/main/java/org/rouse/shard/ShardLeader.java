@@ -43,10 +43,12 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.mending.StorePages;
+import org.rouse.shard.participant.ForeignStarts;
 import org.rouse.shard.participant.HandBacks;
 import org.rouse.shard.participant.Leases;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Booked;
+import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
@@ -73,6 +75,7 @@ final class ShardLeader {
     private final Participant participant;
     private final Home home;
     private final FollowUps followUps;
+    private final ForeignStarts foreignStarts;
     private final HoldEndings holdEndings;
     private final Firings firings;
     private final Feeds feeds;
@@ -126,6 +129,7 @@ final class ShardLeader {
         firings = new Firings(tenure, home, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
         holdEndings = new HoldEndings(tenure, home);
+        foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
         feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
         healthBag = new HealthBag(tenure, cells, participant);
@@ -336,11 +340,7 @@ final class ShardLeader {
                     containment.branchFailed(building, message.getProgress());
                 }
             }
-            case CONCLUSION -> {
-                firings.concluding(message.getConclusion());
-                participant.conclude(message.getConclusion());
-                followUps.heard(message.getConclusion());
-            }
+            case CONCLUSION -> foreignStarts.hear(message.getConclusion());
             case INQUIRY -> home.inquiry(building, message.getInquiry());
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case FOLLOW -> feeds.follow(building, message.getFollow());
@@ -348,6 +348,12 @@ final class ShardLeader {
             case HANDOVER -> handovers.heard(building, message.getHandover());
             case KIND_NOT_SET -> {}
         }
+    }
+
+    private void conclude(Conclusion conclusion) {
+        firings.concluding(conclusion);
+        participant.conclude(conclusion);
+        followUps.heard(conclusion);
     }
 
     /** The resumption will wipe the sample anyway. A device that had to keep it would soon have no room to tell of later ones. */

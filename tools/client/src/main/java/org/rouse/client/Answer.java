@@ -89,6 +89,15 @@ public record Answer(
         }
     }
 
-    /** A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped} or {@code superseded}. */
-    public record Part(String device, String state) {}
+    /**
+     * A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped} or {@code superseded}.
+     *
+     * @param apart why it did not stand together with a timed hold of its stage, or may not have
+     */
+    public record Part(
+            String device,
+            String state,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String apart) {}
 }

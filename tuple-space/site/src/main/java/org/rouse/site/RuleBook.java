@@ -30,6 +30,7 @@ final class RuleBook {
     private final Templates templates;
     private final SiteWeight weight;
     private final ContestedPoints contested;
+    private final LeftStanding leftStanding;
     private final HoldOwners owners;
     private final List<StoreBag> bags = new ArrayList<>();
     private List<Rule> rules = new ArrayList<>();
@@ -52,6 +53,7 @@ final class RuleBook {
         this.globs = new Globs(inventory, mistakes, warnings);
         this.templates = new Templates(globs, weight, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
+        this.leftStanding = new LeftStanding(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
         // Without the devices every glob and name would be reported, and would bury the one real mistake.
@@ -136,6 +138,7 @@ final class RuleBook {
                     written.otherwise() == null ? null : otherwise,
                     written.rest()));
             dead.rule(rules.get(rules.size() - 1), file, template.line());
+            leftStanding.rule(rules.get(rules.size() - 1), file, template.line());
         }
     }
 

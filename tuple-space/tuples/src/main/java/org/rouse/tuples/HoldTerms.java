@@ -8,7 +8,7 @@ import java.util.zip.CRC32;
 
 /** What a device and its shard must both know of holds. */
 public final class HoldTerms {
-    private static final long LONGEST_BRIEF_MS = 60_000;
+    public static final long LONGEST_BRIEF_MS = 60_000;
 
     private HoldTerms() {}
 

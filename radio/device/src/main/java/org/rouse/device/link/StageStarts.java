@@ -93,6 +93,6 @@ final class StageStarts {
     }
 
     private Start start(Downlink.StageAge age, Bounds bounds, long atUs) {
-        return new Start(age.shared(), bounds.areClose(), () -> (board.uptimeUs() - atUs) / MS);
+        return new Start(age.shared(), bounds.areClose() && !age.atLeast(), () -> (board.uptimeUs() - atUs) / MS);
     }
 }

@@ -306,7 +306,11 @@ public final class Peer {
     Downlink.StageAge ageOf(Start start, long nowUs) {
         long heardAgoMs = newestCount == Downlink.StageAge.NONE_HEARD ? 0 : (nowUs - newestCountUs) / 1_000;
         return new Downlink.StageAge(
-                start.getShared(), Math.max(0, nowUs - start.getAtUs()) / 1_000, newestCount, heardAgoMs);
+                start.getShared(),
+                start.getAtLatest(),
+                Math.max(0, nowUs - start.getAtUs()) / 1_000,
+                newestCount,
+                heardAgoMs);
     }
 
     boolean isProbed(long nowUs) {

@@ -36,6 +36,7 @@ export function drawTimeline(txn) {
       txn.set_off_us !== null && txn.begun_us - txn.set_off_us >= 1000
         && ` It had been set off ${between(txn.set_off_us, txn.begun_us)} before it began.`,
       ['dropped', 'superseded'].flatMap(state => (txn[state] ?? []).flatMap(bag => [' Its part on ', link('why', bag), ' was ', badge(state), '.'])),
+      (txn.apart ?? []).map(sentence => ` ${sentence}`),
       txn.parts.length > MOST_ROWS && ` These are the first ${MOST_ROWS} of its ${txn.parts.length} parts.`),
     table([
       ['Device', part => [part.later_stage && 'then ', link('why', part.device)]],

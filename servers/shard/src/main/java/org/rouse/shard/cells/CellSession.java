@@ -36,6 +36,12 @@ final class CellSession {
     private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
 
+    /** A gateway's copy of this leader's clock lags by less than the quickest round trip, and so does a stage's start there. */
+    private static final long CLOSE_ROUND_TRIP_US = 400_000;
+
+    /** A network that is slower for so many batches will not become quicker. */
+    private static final int MOST_SLOW_BATCHES = 10;
+
     private final Tenure tenure;
     private final Transport transport;
     private final RandomGenerator random;
@@ -79,6 +85,13 @@ final class CellSession {
         long sent;
         long sentUs;
         long quickestRoundTripUs = Long.MAX_VALUE;
+
+        /** The commits with a start that wait for the gateway to have this leader's clock. */
+        final List<ShardItem> awaitingClock = new ArrayList<>(0);
+
+        boolean hasClock() {
+            return quickestRoundTripUs <= CLOSE_ROUND_TRIP_US || received >= MOST_SLOW_BATCHES;
+        }
 
         Session(long id, String gateway, long boot, int epoch) {
             this.id = id;
@@ -264,15 +277,24 @@ final class CellSession {
                 }
             }
         }
+        if (current == link.sending && !current.awaitingClock.isEmpty() && current.hasClock()) {
+            current.awaitingClock.forEach(item -> send(link, item));
+            current.awaitingClock.clear();
+        }
         if (current == link.sending && link.outbox.isEmpty() && nowUs - current.sentUs > HEARTBEAT_US) {
             flush(link, current);
         }
     }
 
     void send(DeviceSpec device, ShardItem item) {
-        Link link = linkOf(device);
+        send(linkOf(device), item);
+    }
+
+    private void send(Link link, ShardItem item) {
         Session to = link.sending;
-        if (to != null) {
+        if (to != null && item.getCommit().hasStart() && !to.hasClock()) {
+            to.awaitingClock.add(item);
+        } else if (to != null) {
             if (link.outbox.isEmpty()) {
                 tenure.agenda().atEnd(() -> flushIfFor(link, to));
             }

@@ -27,6 +27,7 @@ import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
+import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Settled;
@@ -109,6 +110,7 @@ public final class Explainer {
             unapplied
                     .getSupersededList()
                     .forEach(bag -> explanation.addFacts("Its part on " + bag + " was superseded."));
+            unapplied.getApartList().forEach(apart -> explanation.addFacts(TimedParts.sentence(apart)));
             tenure.state().staged().of(decision.getTxn()).stream()
                     .filter(part -> part.getOpsCount() > 0)
                     .forEach(part ->

@@ -275,12 +275,19 @@ public final class Submissions {
                 parts.merge(op.getBag(), op, (first, later) -> Ops.writes(first) ? first : later);
             }
         }
+        Map<String, String> apart = new HashMap<>(0);
+        tenure.state()
+                .unapplied()
+                .of(decision.getTxn())
+                .getApartList()
+                .forEach(part -> apart.putIfAbsent(part.getDevice(), part.getText()));
         Map<String, Optional<Settled>> reports = new HashMap<>();
         parts.forEach((device, op) -> {
             Optional<Settled> report =
                     reports.computeIfAbsent(Names.building(device), building -> report(decision.getTxn(), building));
             answer.addParts(PartState.newBuilder()
                     .setDevice(device)
+                    .setApart(apart.getOrDefault(device, ""))
                     .setState(Ops.writes(op) ? state(decision.getTxn(), device, report) : PartState.State.APPLIED));
         });
         return ShardReply.newBuilder().setAnswer(answer).build();

@@ -7,9 +7,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
@@ -17,7 +19,10 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.proto.Timing;
 import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.StageTimings;
+import org.rouse.shard.state.StagedParts;
 
 /** Tells other shards of a commit until they have logged it and their devices have applied it. */
 public final class Deliveries {
@@ -25,12 +30,14 @@ public final class Deliveries {
 
     private final Tenure tenure;
     private final ShardSender peers;
+    private final TimedParts timedParts;
     private long repeatedUs = Long.MIN_VALUE / 2;
     private Set<TxnId> seenLastTime = Set.of();
 
     Deliveries(Tenure tenure, ShardSender peers) {
         this.tenure = tenure;
         this.peers = peers;
+        timedParts = new TimedParts(tenure);
     }
 
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
@@ -47,7 +54,10 @@ public final class Deliveries {
                         .setTxn(txn)
                         .setBuilding(share.building)
                         .setToken(share.token())
-                        .addAllSpreads(unheardSpreadsBefore(share));
+                        .addAllSpreads(unheardSpreadsBefore(share))
+                        .setAfterTimed(share.progress.getAfterList().stream()
+                                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+                                .anyMatch(Deliveries::involvesTimings));
                 if (decided.hasSpread() && share.progress.getWatchedWritesCount() > 0) {
                     delivery.addSpreads(decided.getSpread());
                 }
@@ -67,6 +77,10 @@ public final class Deliveries {
                 .toList();
     }
 
+    private static boolean involvesTimings(Delivery delivery) {
+        return delivery.getTimingsCount() > 0 || delivery.getAfterTimed();
+    }
+
     private Stream<Delivery> unheard(TxnId txn, String building) {
         return of(txn).stream().filter(delivery -> delivery.getBuilding().equals(building) && !delivery.hasLast());
     }
@@ -76,17 +90,32 @@ public final class Deliveries {
             if (delivery.getBuilding().equals(settled.getBuilding())
                     && !delivery.getLast().equals(settled)) {
                 tenure.log().recordLazily(Fact.newBuilder().setSettled(settled));
+                timedParts.review(settled.getTxn());
             }
         }
     }
 
-    /** The first stage of a commit of this shard's that is not known to be over everywhere. */
+    /** The first stage of a commit of this shard's that is not known to be over everywhere. If that is timed, it starts now at the latest. */
     int openStage(TxnId txn) {
         int stage = tenure.state().staged().firstUnfinished(txn);
         for (Delivery delivery : of(txn)) {
             stage = Math.min(stage, delivery.getLast().getStage());
         }
+        if (stage > 0
+                && stage != StagedParts.NO_STAGE
+                && txn.getHome().equals(tenure.building())
+                && !tenure.isPaused()) {
+            startIfTimed(Stage.newBuilder().setTxn(txn).setNumber(stage).build());
+        }
         return stage;
+    }
+
+    private void startIfTimed(Stage stage) {
+        Timing timing = StageTimings.find(tenure.state(), stage);
+        if (timing != null && !timing.hasStartSteadyUs()) {
+            tenure.log()
+                    .record(Fact.newBuilder().setStageStarted(timing.toBuilder().setStartSteadyUs(tenure.steadyUs())));
+        }
     }
 
     /** Tells the shards that wait for no more than has been done. */
@@ -113,6 +142,19 @@ public final class Deliveries {
 
     /** Whatever is neither running here nor in the log has aborted, but only a leader whose barrier commits can know that. */
     void answer(String building, Conclusion inquiry) {
+        for (Delivery delivery : of(inquiry.getTxn())) {
+            if (involvesTimings(delivery)
+                    && delivery.getBuilding().equals(building)
+                    && delivery.getToken() == inquiry.getToken()) {
+                tell(delivery, (same, commit) -> {
+                    commit.getConclusionBuilder()
+                            .setAskedTerm(inquiry.getAskedTerm())
+                            .setAskedSteadyUs(inquiry.getAskedSteadyUs());
+                    peers.send(building, commit);
+                });
+                return;
+            }
+        }
         boolean commit = hasCommitted(building, inquiry);
         tenure.log()
                 .afterBarrier(() -> peers.send(
@@ -153,7 +195,16 @@ public final class Deliveries {
                         .setToken(delivery.getToken())
                         .setStage(openStage(delivery.getTxn()))
                         .addAllSpreads(delivery.getSpreadsList())
+                        .setAfterTimed(delivery.getAfterTimed())
                         .setCommit(true));
-        tenure.log().afterCommit(() -> send.accept(delivery.getBuilding(), commit));
+        // The stage may have only just started, so the timings are read afresh.
+        of(delivery.getTxn()).stream().findAny().ifPresent(now -> commit.getConclusionBuilder()
+                .addAllTimings(now.getTimingsList()));
+        tenure.log().afterCommit(() -> {
+            if (delivery.getTimingsCount() > 0) {
+                commit.getConclusionBuilder().setSentSteadyUs(tenure.steadyUs());
+            }
+            send.accept(delivery.getBuilding(), commit);
+        });
     }
 }

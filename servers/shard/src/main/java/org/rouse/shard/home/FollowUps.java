@@ -135,8 +135,7 @@ public final class FollowUps {
                 .filter(part -> !part.getSuperseded().isEmpty())
                 .toList()
                 .forEach(this::recordSuperseded);
-        List<StagedPart> parts = tenure.state().staged().of(txn);
-        if (parts.isEmpty()) {
+        if (tenure.state().staged().of(txn).isEmpty()) {
             courses.remove(txn);
             return;
         }
@@ -144,8 +143,9 @@ public final class FollowUps {
         int open = txn.getHome().equals(tenure.building()) ? home.deliveries.openStage(txn) : course.opened;
         List<StagedPart> stores = new ArrayList<>();
         List<StagedPart> devices = new ArrayList<>();
-        for (StagedPart part : parts) {
+        for (StagedPart part : tenure.state().staged().of(txn)) {
             if (part.getOpsCount() == 0
+                    || (part.hasTiming() && !part.getTiming().hasStartSteadyUs())
                     || part.getStage().getNumber() > open
                     || course.of(part).notBeforeUs > tenure.steadyUs()) {
                 continue;

@@ -30,6 +30,7 @@ import org.rouse.shard.firing.Firings;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.Pending;
+import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
@@ -112,6 +113,9 @@ public final class Inspector {
         return row.toBuilder()
                 .addAllDropped(unapplied.getDroppedList())
                 .addAllSuperseded(unapplied.getSupersededList())
+                .addAllApart(unapplied.getApartList().stream()
+                        .map(TimedParts::sentence)
+                        .toList())
                 .build();
     }
 

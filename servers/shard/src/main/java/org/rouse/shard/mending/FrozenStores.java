@@ -74,6 +74,7 @@ final class FrozenStores {
                         .setLinesHash(answer.getLinesHash())
                         .addAllDropped(parts.getDroppedList())
                         .addAllSuperseded(parts.getSupersededList())
+                        .addAllApart(parts.getApartList())
                         .addAllPending(unfinished.devicesOf(answer.getDecision()));
             }
         }

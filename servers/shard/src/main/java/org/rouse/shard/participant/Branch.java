@@ -30,6 +30,7 @@ import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.proto.Timing;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Pattern;
@@ -130,6 +131,9 @@ final class Branch {
     boolean behindASearch;
 
     Loop.@Nullable Timer patience;
+
+    /** Those of its commit, once its home has told of that. */
+    List<Timing> timings = List.of();
 
     Branch(TxnId txn, int round, long token, long rankUs, Urgency urgency) {
         this.txn = txn;

@@ -101,8 +101,11 @@ final class BranchEndings {
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
         if (branch.prepared) {
-            Resolved.Builder resolved =
-                    Resolved.newBuilder().setTxn(branch.txn).setCommit(commit).setSteadyUs(tenure.steadyUs());
+            Resolved.Builder resolved = Resolved.newBuilder()
+                    .setTxn(branch.txn)
+                    .setCommit(commit)
+                    .setSteadyUs(tenure.steadyUs())
+                    .addAllTimings(branch.timings);
             if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }

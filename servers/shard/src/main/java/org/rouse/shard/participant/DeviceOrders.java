@@ -239,6 +239,12 @@ final class DeviceOrders {
         if (part != null && part.hasValue()) {
             commit.setValue(part.getValue());
         }
+        if (part != null && part.hasTimed()) {
+            // Of firmware that cannot say when it acted, only a prompt acknowledgement shows that it was in time.
+            commit.setStart(TimedParts.start(part.getTimed()))
+                    .getEffortBuilder()
+                    .setAwaited(true);
+        }
         return ShardItem.newBuilder().setCommit(commit);
     }
 

@@ -48,6 +48,7 @@ import org.rouse.tuples.Value;
 public final class Devices implements Cells.Listener {
     private static final int MOST_EARLY_SAMPLES = 256;
     private static final int JOINS_AT_ONCE = 8;
+    private static final long HOLDS_LOOK_EVERY_US = 200_000;
 
     private final Tenure tenure;
     private final BagClaims claims;
@@ -57,12 +58,15 @@ public final class Devices implements Cells.Listener {
     private final Ballots ballots;
     private final Offers offers;
     private final Nameplates nameplates;
+    private final TimedParts timedParts;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
     private final Map<String, TokenBucket> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
     private final Map<String, Long> withEvents = new LinkedHashMap<>();
+
+    private long nextHoldsLookUs;
 
     Devices(
             Tenure tenure,
@@ -75,6 +79,7 @@ public final class Devices implements Cells.Listener {
             Nameplates nameplates,
             Consumer<TxnId> onApplied) {
         this.nameplates = nameplates;
+        timedParts = new TimedParts(tenure);
         this.offers = offers;
         this.tenure = tenure;
         this.claims = claims;
@@ -108,13 +113,18 @@ public final class Devices implements Cells.Listener {
 
     /** Gives up a pending part, with an alarm. */
     public void drop(String device, PendingPart part, String why) {
+        drop(device, part, why, false);
+    }
+
+    private void drop(String device, PendingPart part, String why, boolean certain) {
         tenure.log()
                 .record(Fact.newBuilder()
                         .setDropped(Dropped.newBuilder()
                                 .setDevice(device)
                                 .setNumber(part.getNumber())
                                 .setWallUs(tenure.loop().wallUs())
-                                .setWhy(why)));
+                                .setWhy(why)
+                                .setCertain(certain)));
         onApplied.accept(part.getTxn());
     }
 
@@ -189,7 +199,7 @@ public final class Devices implements Cells.Listener {
                     claims.noteTaken(device.getName(), item.getOffer().getNumber());
                     offers.offered(device, item.getOffer());
                 }
-                case APPLIED -> applied(device, state.pending().get(item.getApplied()), item.getDeliveredAfterUs());
+                case APPLIED -> applied(device, state.pending().get(item.getApplied()), item);
                 default -> {}
             }
         }
@@ -210,7 +220,31 @@ public final class Devices implements Cells.Listener {
             }
         });
         due.forEach(this::expire);
+        dropEndedHolds();
         backlogs.tick();
+    }
+
+    /** Firmware of protocol 3 would begin a hold however late it heard, so it is told to unlock once the holds are over. */
+    private void dropEndedHolds() {
+        if (tenure.steadyUs() < nextHoldsLookUs || tenure.isPaused()) {
+            return;
+        }
+        nextHoldsLookUs = tenure.steadyUs() + HOLDS_LOOK_EVERY_US;
+        for (String name :
+                tenure.state().pending().values().stream().flatMap(Set::stream).toList()) {
+            DeviceSpec device = tenure.plan().devices().get(name);
+            Map.Entry<Long, PendingPart> first =
+                    tenure.state().device(name).pending().firstEntry();
+            if (device != null
+                    && first != null
+                    && timedParts.isOverUnheard(device, first.getValue().getTimed())) {
+                drop(
+                        name,
+                        first.getValue(),
+                        "its holds were over before it was acknowledged. Its firmware counts a hold from when it hears, so one may have begun late");
+                orders.release(device, first.getKey());
+            }
+        }
     }
 
     /** A transaction on these bags waits for its turn in a cell, and will then want the votes that they have offered. */
@@ -292,7 +326,7 @@ public final class Devices implements Cells.Listener {
             if (part.getInSnapshot() && device.hasModbus()) {
                 orders.commitAgain(device, part);
             } else if (part.getInSnapshot()) {
-                applied(device, part, 0);
+                applied(device, part, GatewayItem.getDefaultInstance());
             }
         }
     }
@@ -413,19 +447,29 @@ public final class Devices implements Cells.Listener {
         tenure.agenda().matchNow();
     }
 
-    private void applied(DeviceSpec device, @Nullable PendingPart part, long deliveredAfterUs) {
+    private void applied(DeviceSpec device, @Nullable PendingPart part, GatewayItem ack) {
         if (part != null) {
-            tenure.log()
-                    .recordLazily(Fact.newBuilder()
-                            .setApplied(PartId.newBuilder()
-                                    .setDevice(device.getName())
-                                    .setNumber(part.getNumber())));
+            if (part.hasTimed()) {
+                timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
+            }
+            if (part.hasTimed() && ack.getBegan().getDropped()) {
+                drop(device.getName(), part, TimedParts.whyDropped(part.getTimed(), ack.getBegan()), true);
+            } else {
+                tenure.log()
+                        .recordLazily(Fact.newBuilder()
+                                .setApplied(PartId.newBuilder()
+                                        .setDevice(device.getName())
+                                        .setNumber(part.getNumber())));
+            }
             for (Holding hold : tenure.state().device(device.getName()).holds()) {
                 if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, tenure.steadyUs()));
                 }
             }
-            tenure.trace().acted(device.getName(), part.getNumber(), deliveredAfterUs);
+            tenure.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
+            if (part.hasTimed()) {
+                timedParts.review(part.getTimed().getTiming().getStage().getTxn());
+            }
             onApplied.accept(part.getTxn());
         }
     }

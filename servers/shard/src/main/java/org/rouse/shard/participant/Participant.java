@@ -275,6 +275,7 @@ public final class Participant {
                 }
             }
             if (branch != null && named) {
+                branch.timings = conclusion.getTimingsList();
                 endings.commit(branch);
             }
             awaited.forget(conclusion.getTxn());

@@ -99,6 +99,7 @@ public final class ShardState {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
                 DeviceFacts.noteOutage(this, fact.getTookOver());
                 if (fact.getTookOver().getAfterOutage()) {
+                    StageTimings.noteOutage(this);
                     pasts.forgetAll();
                     marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
                             ? mark.toBuilder().clearFiredSteadyUs().build()
@@ -144,6 +145,8 @@ public final class ShardState {
             case APPLIED ->
                 DeviceFacts.settle(
                         this, fact.getApplied().getDevice(), fact.getApplied().getNumber());
+            case STAGE_STARTED -> StageTimings.start(this, fact.getStageStarted());
+            case TIMED -> unapplied.note(fact.getTimed());
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -23,6 +24,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
+import org.rouse.shard.proto.Timing;
 import org.rouse.tuples.Tuple;
 
 /**
@@ -119,6 +121,18 @@ public final class StagedParts {
                                     .setCommittedSteadyUs(dated.getSteadyUs())
                                     .build()
                             : part);
+        }
+    }
+
+    /** Gives each of the commit's parts a timing, where the function has one. */
+    void retime(TxnId txn, Function<StagedPart, @Nullable Timing> timings) {
+        for (String bag : bagsByTxn.getOrDefault(txn, Set.of())) {
+            requireNonNull(byBag.get(bag)).replaceAll(part -> {
+                Timing timing = isOf(part, txn) ? timings.apply(part) : null;
+                return timing == null
+                        ? part
+                        : part.toBuilder().setTiming(timing).build();
+            });
         }
     }
 

@@ -30,6 +30,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.proto.Timing;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
@@ -69,7 +70,12 @@ final class TransactionFacts {
             // The end of a hold is no newer decision, so it leaves alone a renewal that waits after "then".
             boolean supersedes =
                     state.factVersion < 3 || !decided.getDecision().getRule().equals(Owners.TIME_IS_UP);
-            commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes);
+            List<Timing> timings = StageTimings.of(state, decided);
+            StageTimings.around(
+                    state,
+                    timings,
+                    ops,
+                    () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
@@ -88,6 +94,7 @@ final class TransactionFacts {
             if (decided.getDeliveriesCount() > 0) {
                 state.deliveries.put(txn, decided.getDeliveriesList());
             }
+            StageTimings.promise(state, txn, timings);
         } else {
             state.aborted++;
             if (follows != null && decided.getDecision().getReason() == Reason.SUPERSEDED) {
@@ -100,18 +107,23 @@ final class TransactionFacts {
     static void resolve(ShardState state, Resolved resolved) {
         Prepared prepared = requireNonNull(state.prepared.remove(resolved.getTxn()));
         if (resolved.getCommit()) {
-            commit(
+            StageTimings.around(
                     state,
-                    prepared.getTxn(),
-                    null,
+                    resolved.getTimingsList(),
                     prepared.getOpsList(),
-                    prepared.getUrgency(),
-                    resolved.getSteadyUs(),
-                    true);
+                    () -> commit(
+                            state,
+                            prepared.getTxn(),
+                            null,
+                            prepared.getOpsList(),
+                            prepared.getUrgency(),
+                            resolved.getSteadyUs(),
+                            true));
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
             if (prepared.getStaged()) {
                 state.staged.promise(
                         prepared.getTxn(), prepared.getOpsList(), prepared.getUrgency(), resolved.getSteadyUs());
+                StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
             }
         }
     }

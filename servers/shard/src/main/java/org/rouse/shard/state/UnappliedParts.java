@@ -13,7 +13,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StateImage;
 
-/** The parts of the latest commits that ended without being applied: here, or wherever else a commit of this shard's went. */
+/** The parts of the latest commits that ended without being applied, or were applied late: here, or wherever else a commit of this shard's went. */
 public final class UnappliedParts {
     /** The kind of the alarm that a dropped part raises. */
     public static final String ALARM = "dropped";
@@ -42,7 +42,10 @@ public final class UnappliedParts {
                     Alarm.newBuilder()
                             .setKind(ALARM)
                             .setSubject(name)
-                            .setText("its part of " + Protos.text(part.getTxn()) + " may never have been carried out: "
+                            .setText("its part of " + Protos.text(part.getTxn())
+                                    + (dropped.getCertain()
+                                            ? " was not carried out in full: "
+                                            : " may never have been carried out: ")
                                     + dropped.getWhy() + ". Whatever stands after it goes on when this is acknowledged")
                             .setSinceUs(dropped.getWallUs())
                             .build(),
@@ -65,11 +68,12 @@ public final class UnappliedParts {
                 .setTxn(saved.getDecision().getTxn())
                 .addAllDropped(saved.getDroppedList())
                 .addAllSuperseded(saved.getSupersededList())
+                .addAllApart(saved.getApartList())
                 .build());
     }
 
     void note(Settled news) {
-        if (news.getDroppedCount() + news.getSupersededCount() == 0) {
+        if (news.getDroppedCount() + news.getSupersededCount() + news.getLateCount() + news.getApartCount() == 0) {
             return;
         }
         Settled known = of(news.getTxn());
@@ -79,6 +83,8 @@ public final class UnappliedParts {
                         .setTxn(news.getTxn())
                         .addAllDropped(union(known.getDroppedList(), news.getDroppedList()))
                         .addAllSuperseded(union(known.getSupersededList(), news.getSupersededList()))
+                        .addAllLate(union(known.getLateList(), news.getLateList()))
+                        .addAllApart(union(known.getApartList(), news.getApartList()))
                         .build());
     }
 
@@ -104,7 +110,7 @@ public final class UnappliedParts {
         surplusSinceUs = image.getUnappliedSurplusSinceUs();
     }
 
-    private static List<String> union(List<String> some, List<String> more) {
+    private static <T> List<T> union(List<T> some, List<T> more) {
         return Stream.concat(some.stream(), more.stream()).distinct().toList();
     }
 }

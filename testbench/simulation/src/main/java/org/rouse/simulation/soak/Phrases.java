@@ -40,6 +40,7 @@ final class Phrases {
             Phrases::countInSlot,
             Phrases::claim,
             Phrases::claim,
+            Phrases::holdTogether,
             Phrases::moveToken,
             Phrases::borrowToken,
             draft -> draft.add("put " + draft.store("pile") + " (\"v\", " + draft.value() + ")"),
@@ -51,6 +52,7 @@ final class Phrases {
             Phrases::command,
             Phrases::command,
             Phrases::claim,
+            Phrases::holdTogether,
             draft -> draft.add("put " + draft.store("pile") + " (\"w\", " + draft.value() + ")"),
             draft -> draft.add(draft.spot(SLOT).line("put", draft.value())));
 
@@ -100,6 +102,14 @@ final class Phrases {
                         : output.line("hold", draft.value())
                                 + draft.dice.pick(List.of("", "", " for 50ms", " for 2s", " for 20s", " for 61s"))
                                 + perhapsUnderHolds(draft));
+    }
+
+    /** Like a valve and its pump: a timed hold, and another or a command with no time. */
+    static void holdTogether(Draft draft) {
+        String time = draft.dice.pick(List.of(" for 300ms", " for 1s", " for 2s", " for 5s", " for 61s"));
+        draft.add(draft.spot(ACTUATOR).line("hold", draft.value()) + time);
+        Spot other = draft.spot(ACTUATOR);
+        draft.add(draft.dice.chance(0.7) ? other.line("hold", draft.value()) + time : other.line("put", draft.value()));
     }
 
     static void countInStore(Draft draft) {

@@ -214,7 +214,8 @@ final class Stage {
     CompletableFuture<List<String>> partsAt(long atMs, String key) {
         return ask(atMs, "a", ShardRequest.newBuilder().setLookUp(key))
                 .thenApply(reply -> reply.getAnswer().getPartsList().stream()
-                        .map(part -> part.getDevice() + " " + part.getState())
+                        .map(part -> part.getDevice() + " " + part.getState()
+                                + (part.getApart().isEmpty() ? "" : " apart"))
                         .toList());
     }
 

@@ -5,7 +5,7 @@ import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 
-/** The parts that a shard gave up because their device had lost its memory. An alarm names each. */
+/** The parts that a shard gave up because their device had lost its memory, or heard too late. An alarm names each. */
 final class DroppedParts {
     private static final String KIND = "dropped";
 
@@ -20,9 +20,13 @@ final class DroppedParts {
     /** It may have been carried out all the same, if only its acknowledgement was lost. */
     boolean has(CommittedPart part) {
         return part.lost()
+                || part.cameTooLate()
                 || (part.device().restores().stream().anyMatch(restore -> restore.number() > part.number())
-                        && alarms.ofKind(KIND).keySet().stream()
-                                .anyMatch(alarm -> isAbout(part, alarm.subject(), alarm.text())));
+                        && hasAlarm(part));
+    }
+
+    boolean hasAlarm(CommittedPart part) {
+        return alarms.ofKind(KIND).keySet().stream().anyMatch(alarm -> isAbout(part, alarm.subject(), alarm.text()));
     }
 
     long acknowledgedUs(CommittedPart part) {

@@ -29,6 +29,7 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.TimedStage;
 import org.rouse.verification.history.Times;
 
 /**
@@ -61,6 +62,9 @@ final class PriorityArray {
     private final Map<Priority, Set<String>> ownerless = new EnumMap<>(Priority.class);
 
     private final Map<Long, Long> tookEffectUs = new HashMap<>();
+
+    /** For each hold that counts from its stage's start, the earliest that this can be. {@link HeldTogether} judges when it lapses. */
+    private final Map<Long, Long> sharedStartsUs = new HashMap<>();
     /** For each hold, the most of its time that the device's power cuts can have made it miss. */
     private final Map<Long, Long> uncountedUs = new HashMap<>();
 
@@ -78,6 +82,17 @@ final class PriorityArray {
         this.findings = findings;
         base = point.initial() == null ? null : Tuple.point(point.name(), point.initial());
         position = base;
+    }
+
+    private void noteSharedStarts() {
+        for (CommittedPart part : device.parts()) {
+            TimedStage stage = history.sharedStage(part);
+            if (stage != null) {
+                part.ops().stream()
+                        .filter(TimedStage::isTimed)
+                        .forEach(op -> sharedStartsUs.put(op.id(), stage.earliestUs()));
+            }
+        }
     }
 
     static void check(History history, Findings findings) {
@@ -112,6 +127,7 @@ final class PriorityArray {
     }
 
     private void play() {
+        noteSharedStarts();
         for (DeviceLine line : device.lines()) {
             standsRightAt(line.atUs());
             switch (line.event()) {
@@ -156,6 +172,12 @@ final class PriorityArray {
             case HOLD, RELEASE -> {
                 if (claim != null) {
                     claim(line, claim);
+                }
+            }
+            case DROP -> {
+                if (claim != null) {
+                    claim(line, claim);
+                    holds.remove(line.id());
                 }
             }
             case LAPSE -> lapse(line, holds.remove(line.id()));
@@ -228,6 +250,7 @@ final class PriorityArray {
         if (hold == null || hold.lastsUs() == 0) {
             findings.add(device.name() + " ended a hold that had no time or was not in force", line);
         } else if (!(outlivedABoot(hold) && mayEndAtABoot(hold))
+                && !sharedStartsUs.containsKey(hold.op().id())
                 && line.atUs() < hold.sinceUs() + hold.lastsUs() - slackUs(hold)) {
             findings.add(device.name() + " ended a timed hold early", line);
         }
@@ -308,7 +331,11 @@ final class PriorityArray {
     }
 
     private boolean mayBeOver(Hold hold, long atUs) {
-        return atUs >= hold.sinceUs() + hold.lastsUs() - slackUs(hold) - history.slackUs();
+        return atUs
+                >= sharedStartsUs.getOrDefault(hold.op().id(), hold.sinceUs())
+                        + hold.lastsUs()
+                        - slackUs(hold)
+                        - history.slackUs();
     }
 
     /** In a record from before holds had owners, a boot or a wipe ended every timed hold. */

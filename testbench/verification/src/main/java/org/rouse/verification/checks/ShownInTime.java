@@ -48,7 +48,7 @@ final class ShownInTime {
             }
             Spans excused = failovers.union(history.outages().of(device));
             for (CommittedPart part : device.parts()) {
-                if (!part.writes() || !part.applied() || part.lost()) {
+                if (!part.writes() || !part.applied() || part.lost() || part.cameTooLate()) {
                     continue;
                 }
                 long untilUs = shownUs.getOrDefault(part, dropped.has(part) ? rejoinedUs(part) : history.endUs());

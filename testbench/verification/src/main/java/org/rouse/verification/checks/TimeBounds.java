@@ -57,7 +57,10 @@ final class TimeBounds {
             CommittedPart part = history.part(line.txn(), line.device());
             if (part != null
                     && part.writes()
-                    && (!part.applied() || part.lost() || line.atUs() + history.slackUs() < part.appliedUs())) {
+                    && (!part.applied()
+                            || part.lost()
+                            || part.cameTooLate()
+                            || line.atUs() + history.slackUs() < part.appliedUs())) {
                 findings.add(
                         "a part showed as applied before " + line.device() + " had applied it", line, lastLine(part));
             }

@@ -61,6 +61,10 @@ final class WholeInThePlant {
         for (DeviceLine line : device.lines()) {
             switch (line.event()) {
                 case HOLD, RELEASE -> take(stacks, device.claim(line.id()), line);
+                case DROP -> {
+                    take(stacks, device.claim(line.id()), line);
+                    stacks.values().forEach(stack -> stack.remove(line.id()));
+                }
                 case LAPSE -> stacks.values().forEach(stack -> stack.remove(line.id()));
                 case WIPE -> stacks.clear();
                 case RESTORE -> {
@@ -96,6 +100,8 @@ final class WholeInThePlant {
             HoldStack stack = stacks.getOrDefault(DeviceHistory.point(op.tuple()), new HoldStack());
             Hold top = stack.top();
             boolean masked = isLastWord(part, op)
+                    && part.changes().stream()
+                            .noneMatch(line -> line.event() == DeviceLine.Event.DROP && line.id() == op.id())
                     && top != null
                     && !Objects.equals(top.op().tuple(), op.tuple())
                     && !origin.equals(

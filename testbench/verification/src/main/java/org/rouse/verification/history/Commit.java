@@ -74,7 +74,7 @@ public final class Commit {
                                 .filter(op -> !op.preempts())
                                 .count()
                         == promisedOps()
-                && partsOfAllStages().stream().allMatch(CommittedPart::applied);
+                && partsOfAllStages().stream().allMatch(part -> part.applied() && !part.cameTooLate());
     }
 
     public List<CommittedPart> parts() {

@@ -73,7 +73,12 @@ public final class CommittedPart {
         return restore != null && missing.stream().anyMatch(this::isFleeting);
     }
 
-    /** Or {@link #lost}. */
+    /** Whether a timed hold of it came after its end. */
+    public boolean cameTooLate() {
+        return changes.stream().anyMatch(change -> change.event() == DeviceLine.Event.DROP);
+    }
+
+    /** Or {@link #lost}, or {@link #cameTooLate}. */
     public boolean applied() {
         return missing.isEmpty() || restore != null;
     }
@@ -134,7 +139,9 @@ public final class CommittedPart {
     private static boolean followsAClaim(DeviceLine change, @Nullable DeviceLine previous, List<RecordedOp> open) {
         return change.event() == DeviceLine.Event.ACT
                 && previous != null
-                && (previous.event() == DeviceLine.Event.HOLD || previous.event() == DeviceLine.Event.RELEASE)
+                && (previous.event() == DeviceLine.Event.HOLD
+                        || previous.event() == DeviceLine.Event.DROP
+                        || previous.event() == DeviceLine.Event.RELEASE)
                 && DeviceHistory.point(previous.tuple()).equals(DeviceHistory.point(change.tuple()))
                 && open.stream().noneMatch(op -> op.verb() == RecordedOp.Verb.PUT && op.id() == change.id());
     }
@@ -154,7 +161,8 @@ public final class CommittedPart {
     // A slot's equal tuples are interchangeable, and the radio names them by value.
     private boolean carriesOut(DeviceLine change, RecordedOp op) {
         boolean masked = change.event() == DeviceLine.Event.BASE && device.wasClaimed(change.tuple());
-        return (masked ? DeviceLine.Event.ACT : change.event()) == changeFor(op)
+        DeviceLine.Event event = change.event() == DeviceLine.Event.DROP ? DeviceLine.Event.HOLD : change.event();
+        return (masked ? DeviceLine.Event.ACT : event) == changeFor(op)
                 && isUnderItsNumber(change)
                 && Objects.equals(change.tuple(), op.tuple())
                 && (change.id() == op.id() || device.role(op.tuple()) != Point.Role.EVENT);

@@ -43,6 +43,8 @@ public final class History {
     private final long slackUs;
     private final Outages outages;
     private final List<Commit> commits = new ArrayList<>();
+    private final List<TimedStage> timedStages = new ArrayList<>();
+    private final Map<CommittedPart, TimedStage> stagesByPart = new HashMap<>();
     private final Map<String, Attempt> attempts = new HashMap<>();
     private final Map<String, List<Commit>> firings = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
@@ -74,6 +76,8 @@ public final class History {
         linkFollowUps();
         spread(devices.values()).forEach(device -> device.index(slackUs));
         spread(bags.values()).forEach(BagHistory::index);
+        commits.forEach(commit -> timedStages.addAll(TimedStage.of(commit)));
+        timedStages.forEach(stage -> stage.parts().forEach(part -> stagesByPart.put(part, stage)));
     }
 
     /** A parallel stream if the record is large. Small ones come from seeded runs, which fill the cores themselves. */
@@ -120,6 +124,16 @@ public final class History {
 
     public List<Commit> commits() {
         return commits;
+    }
+
+    public List<TimedStage> timedStages() {
+        return timedStages;
+    }
+
+    /** Null unless the part's stage has timed holds that count from its start. */
+    public @Nullable TimedStage sharedStage(CommittedPart part) {
+        TimedStage stage = stagesByPart.get(part);
+        return stage != null && stage.isShared() ? stage : null;
     }
 
     public List<Commit> firings(Rule rule) {

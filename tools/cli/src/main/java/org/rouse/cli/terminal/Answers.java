@@ -66,7 +66,8 @@ public final class Answers {
                                         .anyMatch(op ->
                                                 op.heldBy() != null && op.bag().equals(part.device()))
                                 ? ", under a hold"
-                                : "")));
+                                : "")
+                        + (part.apart() == null ? "" : ", but " + part.apart())));
         return text.toString();
     }
 }

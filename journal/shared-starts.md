@@ -1,0 +1,52 @@
+# One start for the timed holds of a stage
+
+## The problem
+
+A rule held a valve open and its pump on, for 10 s each. The pump was jammed for 13 s just after its vote, and then ran its whole 10 s behind the closed valve. Both parts showed `applied`, and every check
+passed. Each device counted from when it heard, and nothing in a commit said how old it was.
+
+## What the start is
+
+| option | why not |
+|---|---|
+| The first device's acknowledgement | The second device would have to wait for it, and a lost acknowledgement would move the start. |
+| For a later stage, its first follow-up | A stage's devices are tried one by one, and each building has follow-ups of its own, so they would have to agree on which was first. |
+| **The decision; for a later stage, when its home finds the stages before it over** | Chosen. One leader knows it, and logs it. The price is that a hold is shorter than written by its delivery: 25 to 55 ms in `HeldTogetherTest`. |
+
+## How a device learns it
+
+The start passes three links, each of which can hold a message up: home to another shard, shard to gateway, gateway to device. An age that travels one way is too small by the delay, and nobody can tell by how much.
+
+| option, for the radio | why not |
+|---|---|
+| The commit carries the time left, and is believed | The radio delays some frames by up to 5 s, and a recording can be played at any time. |
+| The offer clock of the brief | It only ever lags, by as much as its brief was delayed. That is the unsafe side here. |
+| "The start was so long after your lock" | It is right under any later delay. But the vote's own delay is in it, a power cut loses the lock's time, and a later stage starts before its lock. |
+| The device's clock in each vote | It costs bytes in votes, before anyone knows that the commit will need them. |
+| **The commit names the device's newest frame, and how long ago the gateway heard it** | Chosen. That bounds the start on both sides, and only these commits pay: 7 to 9 bytes, and no short form. In calm runs the bounds were 9 to 12 ms apart, so there is no second exchange. |
+
+If the bounds never come close, the device takes the earlier one. The middle would be better on a path that is merely slow, but six recordings played late would then stretch a hold.
+
+The other two links use the same idea. A leader sends a start only once its session has had a round trip of under 400 ms, which bounds the gateway's copy of its clock. Another shard asks the home, and dates the start by the answer.
+That costs one round trip between shards for these commits. Logging the commit first and the start later was passed over, since a shard would then know of a commit that it cannot deliver.
+A later branch's commit implies those that it was bound on, so the home marks the ones that must not.
+
+## What comes back
+
+An acknowledgement says nothing of when the device acted, which had [misled the shard before](bug-late-brief-hold-is-not-listed.md). A sample would have an age, but "over" can overtake it and the backlog can be full.
+So the device stores when it began, beside the part's number, and only that acknowledges the part. It keeps it until the shard's floor has passed, and no longer raises its own floor past it.
+
+A lone hold begins when it is heard. Judging a command against the start would raise a false alarm after each outage of a gateway, when both are late together. So the home compares the two times.
+
+## A shard that was without power
+
+Its clock has missed an unknown time. The date could guess that, but it proves no duration. A brief hold counts as over, as it does after a device's own power cut. A long one goes on, and is reported.
+The first idea was to doubt every part that was pending at the outage. That would have raised alarms for all that had been applied on time and merely not acknowledged, so the doubt travels in the commit, and comes back only from a device that acted on it.
+
+## Firmware of protocol 3
+
+Refusing such rules would stop a plant that ran yesterday. The shard instead withdraws a part once its holds are over, ends long holds on time, and says "may" for an acknowledgement that took over a second.
+
+## What failed
+
+- A shard that was not the commit's home started a later stage by itself, as soon as its own share of the earlier ones was over. Its hold was then dropped with 10 s left. The check `held-together` caught that in the first run.

@@ -1,0 +1,215 @@
+package org.rouse.shard.participant;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Apart;
+import org.rouse.messages.proto.Began;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Start;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Names;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Late;
+import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.proto.Settled;
+import org.rouse.shard.proto.TimedPart;
+import org.rouse.shard.proto.Timing;
+import org.rouse.shard.state.Fittings;
+import org.rouse.tuples.HoldTerms;
+import org.rouse.wire.GatewayLink;
+
+/**
+ * Judges whether the parts of a timed stage stood together, from when each was carried out.
+ *
+ * <p>Such a time is a span after the stage's start. A device that was told the start reports one moment. Of any other the shard knows only
+ * that it had acted when it acknowledged. A verdict that the spans leave open says "may". Holds with a shared start end at a time that every
+ * shard knows, so a part is judged where it is. A lone hold ends when its own device says, so there the commit's home compares the spans.
+ */
+public final class TimedParts {
+    /** The kind of the alarm. */
+    public static final String APART = "apart";
+
+    /** An acknowledgement this soon shows that the part was in step with its stage. */
+    private static final long PROMPT_MS = 1_000;
+
+    /** Far more than any hold lasts, and safe to add to. */
+    private static final long UNKNOWN_MS = 1L << 48;
+
+    private record Span(long leastMs, long mostMs) {}
+
+    private final Tenure tenure;
+
+    public TimedParts(Tenure tenure) {
+        this.tenure = tenure;
+    }
+
+    public static String sentence(Apart apart) {
+        return "On " + apart.getDevice() + ", " + apart.getText() + ".";
+    }
+
+    /** Nobody knows how long a shard was without power. That ends a brief hold, as a device's own power cut does. */
+    static Start start(TimedPart part) {
+        Timing timing = part.getTiming();
+        boolean ends = timing.getCrossedOutage() && timing.getShared() && HoldTerms.isBrief(part.getShortestMs());
+        return Start.newBuilder()
+                .setAtUs(timing.getStartSteadyUs()
+                        - (ends ? Math.min(part.getLongestMs(), HoldTerms.LONGEST_BRIEF_MS) + PROMPT_MS : 0) * 1000)
+                .setShared(timing.getShared())
+                .setAtLatest(timing.getCrossedOutage())
+                .build();
+    }
+
+    static String whyDropped(TimedPart part, Began began) {
+        return part.getTiming().getCrossedOutage() && began.getInexact()
+                ? "the coordinators were without power, so a timed hold of it counted as over, and moved nothing"
+                : "a timed hold of it was over when it arrived, and moved nothing";
+    }
+
+    /** Whether the part has nothing left to do, and its firmware would carry it out all the same. */
+    boolean isOverUnheard(DeviceSpec device, TimedPart part) {
+        return part.getOnlyHolds()
+                && tenure.steadyUs() >= start(part).getAtUs() + part.getLongestMs() * 1000
+                && !device.hasModbus()
+                && Fittings.radioVersion(tenure.state(), device) != GatewayLink.VERSION;
+    }
+
+    /** Before the log has the acknowledgement, and in the same entry. */
+    void acknowledged(DeviceSpec device, PendingPart part, @Nullable Began began) {
+        TimedPart timed = part.getTimed();
+        Timing timing = timed.getTiming();
+        String name = part.getCommittedAs().isEmpty() ? device.getName() : part.getCommittedAs();
+        boolean exact = began != null && !began.getInexact() && !(device.hasModbus() && timing.getCrossedOutage());
+        boolean sharesStart = timing.getShared() && timed.getShortestMs() > 0;
+        Began told = began == null || (sharesStart && !exact) ? Began.getDefaultInstance() : began;
+        Span holds = span(timing, told.getHoldsMs(), exact);
+        Span commands = span(timing, told.getCommandsMs(), exact);
+        // The shard ends a long hold on time, whenever it began.
+        boolean mayBeOutOfStep =
+                (began != null || timing.getCrossedOutage() || HoldTerms.isBrief(timed.getShortestMs()))
+                        ? holds.mostMs > 0
+                        : (holds.mostMs >= timed.getShortestMs() && !part.getInSnapshot());
+        if (sharesStart && !exact && mayBeOutOfStep && (began == null || !began.getDropped())) {
+            report(
+                    timing,
+                    name,
+                    "its hold of " + txn(timing) + " may not end together with the others, because "
+                            + (timing.getCrossedOutage()
+                                    ? "the coordinators were without power before it was acknowledged"
+                                    : "it was acknowledged late, and the device could not tell when its stage had started"));
+        }
+        if (timing.getShared() && timed.getCommands()) {
+            compare(timing, name, commands, new Span(0, 0));
+        } else if (!timing.getShared()) {
+            // On the radio all of one part takes effect at once.
+            boolean withTheHold = timed.getShortestMs() > 0 && !device.hasModbus();
+            if (timed.getShortestMs() > 0 && holds.mostMs > unremarkableMs(timing)) {
+                note(timing, name, true, holds);
+            }
+            if (timed.getCommands() && !withTheHold && commands.mostMs >= timing.getShortestMs()) {
+                note(timing, name, false, commands);
+            }
+        }
+    }
+
+    /** Compares the late commands of a commit whose home this is with their lone holds, once those are acknowledged too. */
+    public void review(TxnId txn) {
+        Settled known = tenure.state().unapplied().of(txn);
+        for (Late command : txn.getHome().equals(tenure.building()) ? known.getLateList() : List.<Late>of()) {
+            Timing timing = command.getTiming();
+            if (!command.getOfHold()
+                    && !known.getDroppedList().contains(timing.getHolder())
+                    && !known.getSupersededList().contains(timing.getHolder())
+                    && known.getApartList().stream()
+                            .noneMatch(apart -> apart.getDevice().equals(command.getDevice()))
+                    && isHoldAcknowledged(timing)) {
+                Span hold = known.getLateList().stream()
+                        .filter(late ->
+                                late.getOfHold() && late.getTiming().getStage().equals(timing.getStage()))
+                        .map(TimedParts::spanOf)
+                        .findAny()
+                        .orElseGet(() -> new Span(0, unremarkableMs(timing)));
+                compare(timing, command.getDevice(), spanOf(command), hold);
+            }
+        }
+    }
+
+    private Span span(Timing timing, long toldMs, boolean exact) {
+        long leastMs = Math.max(0, Math.min(toldMs, UNKNOWN_MS));
+        if (exact || timing.getCrossedOutage()) {
+            return new Span(leastMs, exact ? leastMs : UNKNOWN_MS);
+        }
+        long sinceMs = Math.max(leastMs, (tenure.steadyUs() - timing.getStartSteadyUs()) / 1000);
+        return new Span(leastMs, sinceMs <= PROMPT_MS ? leastMs : sinceMs);
+    }
+
+    private static Span spanOf(Late late) {
+        return new Span(late.getLeastMs(), late.getMostMs());
+    }
+
+    /** A lone hold that began within this time is not worth a fact. */
+    private static long unremarkableMs(Timing timing) {
+        return Math.min(PROMPT_MS / 2, timing.getShortestMs() / 4);
+    }
+
+    private boolean isHoldAcknowledged(Timing timing) {
+        TxnId txn = timing.getStage().getTxn();
+        String building = Names.building(timing.getHolder());
+        if (building.equals(tenure.building())) {
+            return !owes(Pending.of(tenure, txn), timing);
+        }
+        return tenure.state().deliveries().getOrDefault(txn, List.of()).stream()
+                .filter(delivery -> delivery.getBuilding().equals(building))
+                .allMatch(delivery -> delivery.hasLast() && !owes(delivery.getLast(), timing));
+    }
+
+    private static boolean owes(Settled report, Timing timing) {
+        return report.getStage() <= timing.getStage().getNumber()
+                && (report.getPendingList().contains(timing.getHolder())
+                        || report.getOverdueList().contains(timing.getHolder()));
+    }
+
+    private void compare(Timing timing, String device, Span command, Span hold) {
+        String subject = "its command of " + txn(timing);
+        String ended = " after the hold on " + timing.getHolder() + " had ended, so the two ";
+        if (command.leastMs >= hold.mostMs + timing.getShortestMs()) {
+            report(timing, device, subject + " came" + ended + "never stood together");
+        } else if (command.mostMs >= hold.leastMs + timing.getShortestMs()) {
+            report(timing, device, subject + " may have come" + ended + "may never have stood together");
+        }
+    }
+
+    private void note(Timing timing, String device, boolean ofHold, Span span) {
+        Late.Builder late = Late.newBuilder()
+                .setTiming(timing)
+                .setDevice(device)
+                .setOfHold(ofHold)
+                .setLeastMs(span.leastMs)
+                .setMostMs(span.mostMs);
+        tenure.log().record(Fact.newBuilder().setTimed(news(timing).addLate(late)));
+    }
+
+    private void report(Timing timing, String device, String text) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setTimed(news(timing)
+                                .addApart(Apart.newBuilder().setDevice(device).setText(text))));
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setRaised(Alarm.newBuilder()
+                                .setKind(APART)
+                                .setSubject(device)
+                                .setText(text)
+                                .setSinceUs(tenure.loop().wallUs())));
+    }
+
+    private static Settled.Builder news(Timing timing) {
+        return Settled.newBuilder().setTxn(timing.getStage().getTxn());
+    }
+
+    private static String txn(Timing timing) {
+        return Protos.text(timing.getStage().getTxn());
+    }
+}

@@ -1,0 +1,171 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Began;
+import org.rouse.messages.proto.Commit;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.tuples.Nameplate;
+
+/** The gateway here acknowledges as firmware of protocol 3 does, without saying when a part began, unless a test speaks for it. */
+class TimedPartsTest {
+    private static final String FAN = "hold a/fan (\"v\", 1) for 10s; ";
+    private static final String BOTH = FAN + "hold a/lamp (\"v\", 1) for 10s";
+
+    private TestCampus campus = new TestCampus();
+
+    @Test
+    void promptOldFirmwareRaisesNoAlarm() {
+        send(BOTH, 12_000);
+
+        assertThat(parts()).containsOnly("APPLIED");
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    void oldFirmwareThatAcknowledgesAHoldLateMayBeOutOfStep() {
+        acknowledgeAfter(BOTH, 4_000);
+
+        assertThat(parts()).anyMatch(part -> part.startsWith("APPLIED") && part.contains("may not end together"));
+        assertThat(campus.alarms("a")).containsExactly("apart a/lamp");
+    }
+
+    @Test
+    void oldFirmwareIsToldToUnlockOnceItsHoldsAreOver() {
+        boot(Nameplate.SPEAKS_PROTOCOL_3);
+        campus.gateway("a").asleep.add("a/lamp");
+        send(BOTH, 10_500);
+
+        assertThat(parts()).containsExactly("APPLIED", "DROPPED");
+        assertThat(campus.gateway("a").told).contains("release a/lamp");
+    }
+
+    @Test
+    void newFirmwareIsLeftToSayWhetherItsHoldWasInTime() {
+        boot(Nameplate.SPEAKS_PROTOCOL_4);
+        campus.gateway("a").asleep.add("a/lamp");
+        send(BOTH, 12_000);
+        say("a/lamp", Began.newBuilder().setHoldsMs(30));
+
+        assertThat(parts()).containsOnly("APPLIED");
+    }
+
+    @Test
+    void aCommandThatOldFirmwareAcknowledgesAfterTheHoldMayHaveComeAfterIt() {
+        acknowledgeAfter(FAN + "put a/lamp (\"v\", 1)", 12_000);
+
+        assertThat(parts()).anyMatch(part -> part.contains("may never have stood together"));
+    }
+
+    @Test
+    void aLateCommandIsJudgedAfterASnapshotAndARenameOnceItsLoneHoldIsAcknowledged() {
+        campus.gateway("a").asleep.addAll(List.of("a/fan", "a/lamp"));
+        send(FAN + "put a/lamp (\"v\", 1)", 13_000);
+        say("a/lamp", Began.newBuilder().setCommandsMs(12_000));
+        assertThat(campus.alarms("a")).doesNotContain("apart a/lamp");
+        campus.rename("a/fan", "a/blower");
+        campus.pass(500);
+        campus.log("a").electAnother();
+        campus.pass(1_000);
+        campus.gateway("a").asleep.clear();
+        campus.pass(500);
+        campus.log("a").electAnother();
+        campus.pass(1_000);
+
+        assertThat(parts()).anyMatch(part -> part.contains("the hold on a/fan"));
+        assertThat(campus.alarms("a")).contains("apart a/lamp");
+    }
+
+    @Test
+    void aCommitThatIsHeldUpBetweenShardsKeepsItsStart() {
+        campus.gateway("a").mute.add("a/fan");
+        send(FAN + "hold b/lamp (\"v\", 1) for 10s", 100);
+        campus.betweenShardsUs = 2_000_000;
+        campus.gateway("a").mute.clear();
+        campus.pass(100);
+        campus.deaf.add("b");
+        campus.betweenShardsUs = 300;
+        campus.pass(1_850);
+        campus.deaf.clear();
+        campus.pass(3_000);
+
+        assertThat(TestCampus.decision(lookUp()).getOpsCount()).isEqualTo(2);
+        assertThat(commits("b").get(0).getStart().getAtUs()
+                        - commits("a").get(0).getStart().getAtUs())
+                .isBetween(-50_000L, 50_000L);
+    }
+
+    @Test
+    void aGatewayIsGivenNoStartBeforeItHasTheLeadersClock() {
+        campus.gateway("a").asleep.add("a/lamp");
+        send(BOTH, 500);
+        campus.gateway("a").restart();
+        campus.gateway("a").holdUpFor(800);
+        campus.gateway("a").items.clear();
+        campus.pass(700);
+        assertThat(commits("a")).isEmpty();
+
+        campus.pass(2_000);
+        assertThat(commits("a")).isNotEmpty().allMatch(Commit::hasStart);
+    }
+
+    @Test
+    void aClusterThatIsStillAtVersion3CountsEachHoldFromWhenItIsHeard() {
+        campus = new TestCampus(0, 0, 3);
+        send(BOTH, 500);
+
+        assertThat(commits("a")).hasSize(2).noneMatch(Commit::hasStart);
+    }
+
+    private void boot(int revision) {
+        campus.gateway("a").boot("a/lamp", revision);
+        campus.pass(200);
+    }
+
+    private void send(String lines, long passMs) {
+        campus.submit("k", lines, Urgency.NORMAL);
+        campus.pass(passMs);
+    }
+
+    private void acknowledgeAfter(String lines, long ms) {
+        campus.gateway("a").asleep.add("a/lamp");
+        send(lines, ms);
+        campus.gateway("a").asleep.clear();
+        campus.pass(200);
+    }
+
+    private void say(String device, Began.Builder began) {
+        campus.gateway("a").send(device, GatewayItem.newBuilder().setApplied(1).setBegan(began));
+        campus.pass(200);
+    }
+
+    private List<Commit> commits(String building) {
+        return campus.gateway(building).items.stream()
+                .filter(ShardItem::hasCommit)
+                .map(ShardItem::getCommit)
+                .toList();
+    }
+
+    private List<ShardReply> lookUp() {
+        List<ShardReply> reply = campus.ask("a", ShardRequest.newBuilder().setLookUp("k"));
+        campus.pass(100);
+        return reply;
+    }
+
+    private List<String> parts() {
+        return lookUp().get(0).getAnswer().getPartsList().stream()
+                .map(TimedPartsTest::words)
+                .toList();
+    }
+
+    private static String words(PartState part) {
+        return (part.getState() + " " + part.getApart()).strip();
+    }
+}
