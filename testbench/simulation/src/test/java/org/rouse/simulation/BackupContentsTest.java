@@ -157,28 +157,45 @@ class BackupContentsTest {
     void aRestoredAlarmKeepsItsAcknowledgementAndStaysOpenUntilItsCauseHasEnded() {
         shop.apply(shop.edited("put b1/purges (1)", "alarm \"bad air\""));
         shop.sample("b1/co2", "ppm", 1500);
-        long id = raised().get(0).getId();
+        long id = open("raised").get(0).getId();
         shop.ask(
                 "b1",
                 ShardRequest.newBuilder()
                         .setAcknowledge(Acknowledge.newBuilder().setAlarm(id).setBy("ann")));
-        List<Alarm> marked = raised();
+        List<Alarm> marked = open("raised");
         byte[] backup = shop.backUp();
         shop.loseCoordinators(Action.WIPE);
         shop.restore(backup);
-        assertThat(raised())
+        assertThat(open("raised"))
                 .singleElement()
                 .extracting(Alarm::getAcknowledged)
                 .isEqualTo(marked.get(0).getAcknowledged());
 
         shop.resume();
         shop.pass(60);
-        assertThat(raised()).singleElement().matches(alarm -> alarm.getId() == id && !alarm.getCauseEnded());
+        assertThat(open("raised")).singleElement().matches(alarm -> alarm.getId() == id && alarm.hasAcknowledged());
     }
 
-    private List<Alarm> raised() {
+    @Test
+    void anAcknowledgedFailureOfARuleIsNotClosedByARestoreThatHasYetToSeeThePlant() {
+        shop.apply(shop.edited("rd b1/co2 (\"ppm\", > 1000)", "rd b1/co2 (\"ppm\", ?n)\nif 1 / ?n > 5"));
+        shop.sample("b1/co2", "ppm", 0);
+        Acknowledge.Builder order =
+                Acknowledge.newBuilder().setAlarm(open("unworkable").get(0).getId());
+        shop.ask("b1", ShardRequest.newBuilder().setAcknowledge(order.setBy("ann")));
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        assertThat(open("unworkable")).singleElement().matches(Alarm::hasAcknowledged);
+
+        shop.resume();
+        shop.pass(60);
+        assertThat(open("unworkable")).singleElement().matches(Alarm::hasAcknowledged);
+    }
+
+    private List<Alarm> open(String kind) {
         return shop.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
-                .filter(alarm -> alarm.getKind().equals("raised"))
+                .filter(alarm -> alarm.getKind().equals(kind))
                 .toList();
     }
 

@@ -93,7 +93,7 @@ public final class RaisedAlarms {
                         .setSubject(subject)
                         .setText(AlarmText.of(Protos.tuple(op.getEntry().getTuple())))
                         .setSinceUs(commit.getProposedUs())
-                        .setCauseEnded(!isOfAMatch && !(commit.hasRule() && commit.hasFollows()))
+                        .setCauseEnded(!isOfAMatch)
                         .setMatchSteadyUs(decided.getMark().getSinceSteadyUs());
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
@@ -125,7 +125,7 @@ public final class RaisedAlarms {
         if (factVersion < LIVES_VERSION || !lasts(alarm)) {
             close(alarm, listener);
         } else {
-            put(Conditions.marked(alarm, order));
+            put(OpenConditions.marked(alarm, order));
         }
     }
 

@@ -57,7 +57,7 @@ public final class ShardState {
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
-    final Conditions conditions = new Conditions();
+    final OpenConditions conditions = new OpenConditions();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
     final UnappliedParts unapplied = new UnappliedParts();
@@ -276,7 +276,7 @@ public final class ShardState {
         return unapplied;
     }
 
-    public Conditions conditions() {
+    public OpenConditions conditions() {
         return conditions;
     }
 

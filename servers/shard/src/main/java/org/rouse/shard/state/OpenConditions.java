@@ -15,7 +15,7 @@ import org.rouse.shard.proto.StateImage;
  * The alarms that clear by themselves, oldest first. An acknowledgement only marks one, and a cause that returns is a new alarm.
  * A backup leaves them out, since the restored building looks at its plant afresh.
  */
-public final class Conditions {
+public final class OpenConditions {
     private final Map<Long, Alarm> open = new LinkedHashMap<>();
     private long lastId;
     private long changes;
