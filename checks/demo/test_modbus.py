@@ -106,3 +106,24 @@ class ModbusTest(ClusterCase):
         self.restart_drive()
         until("the part to be applied", lambda: self.state_of_fan("k") == "applied")
         self.assertEqual(self.writes(), ["holding 1 425"])
+
+    def test_a_purge_goes_on_after_a_power_blip_once_the_drive_is_handed_back_or_shows_its_restart(self):
+        type_in(self.devices, "h/lab-1/co2 ppm 1200")
+        self.drive.printed("holding 1 800\ncoil 0 1")
+        self.settle()
+
+        self.restart_drive()
+        self.await_health(FAN, "override")
+        until("rd to show where the fan stands", lambda: 'stands at ("speed", 0)' in self.run_rouse("rd", FAN).stdout)
+        self.assertEqual(self.writes(), [])
+        self.assertEqual(self.run_rouse("hand-back", FAN).returncode, 0)
+        self.drive.printed("holding 1 800\ncoil 0 1")
+
+        points = self.folder / "site/points.csv"
+        points.write_text(points.read_text().replace("word_order", "word_order,signal")
+                          + f"{FAN},restarts,sensor,number,,,,input 3,,,,restarts\n")
+        self.rouse("apply", "site")
+        until("the count of restarts", lambda: ["restarts", 0] in self.tuples(FAN))
+        self.restart_drive("--restarts", "1")
+        self.drive.printed("holding 1 800\ncoil 0 1")
+        self.await_health(FAN, "ok")

@@ -14,6 +14,7 @@ AMPS = struct.unpack(">HH", struct.pack(">f", 3.7))
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--port", type=int, default=7700)
 parser.add_argument("--fault", choices=["refuses-writes", "lacks-inputs", "dies-at-a-write"])
+parser.add_argument("--restarts", type=int, default=0, help="what its count of restarts shows, in input 3")
 options = parser.parse_args()
 
 
@@ -31,7 +32,7 @@ class Commands(ModbusSequentialDataBlock):
         super().setValues(address, values)
 
 
-inputs = ModbusSequentialDataBlock(0, [READY] if options.fault == "lacks-inputs" else [READY, *AMPS])
+inputs = ModbusSequentialDataBlock(0, [READY] if options.fault == "lacks-inputs" else [READY, *AMPS, options.restarts])
 drive = ModbusSlaveContext(co=Commands("coil"), hr=Commands("holding"), ir=inputs, zero_mode=True)
 StartTcpServer(context=ModbusServerContext({1: drive}, single=False), address=("127.0.0.1", options.port),
                allow_reuse_address=True)

@@ -79,7 +79,7 @@ class ReleasedFilesTest {
     }
 
     private static void copy(String release, Path folder) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("src/test/releases", release, "files"))) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("../../equipment/proxy/src/test/releases", release, "files"))) {
             for (Path file : files) {
                 Files.copy(file, folder.resolve(file.getFileName()));
             }
