@@ -1,4 +1,4 @@
-# A gateway's hung disk kept a timed hold, with no alarm
+# A gateway's hung disk kept a timed hold
 
 **Found by.** A tester of an operator's work, on real processes.
 
@@ -8,9 +8,13 @@
 
 **Fix.** After 5 s the equipment is said to be `silent`, which is an alarm. Opening files gives up after 3 s, and at once while that try still hangs.
 
-**Open: the hold still lasts until the disk returns.** Nothing was built for that. Ending it without the disk would make a write that no file explains. A restart would take that for an override and
-write nothing more, and the files would still have the hold. A restart cannot be taught to excuse it either: a person who sets the register to the value under the hold leaves just the same state.
+**The hold itself.** At first it still lasted until the disk returned. The fear was that ending it would make a write that no file explains, and that a restart could not excuse that write without also
+excusing a person who sets the value under the hold.
 
-**Cost.** The radio may stand still for 3 s at an edit.
+That was a wrong guess: a restart need not excuse it. While the files still have the hold, the value under it is an override, whoever wrote it, and nothing is written. When the hold's time is up the
+register shows what is wanted, which ends the override. So the end of a hold needs no record beforehand, and the [reconciler](wired-reconciler.md) writes it without the disk. Only a hold under the hold
+needs care, since both may have run out by the restart: its value is counted as one that the register may show.
 
-**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed`. `WiredFanTest.aTimedHoldEndsOnTimeThoughTheDiskHangs` is an expected failure.
+**Cost.** The radio may stand still for 3 s at an edit. If the gateway dies before its disk returns, a hold of over a minute shows a false `override` until the gateway's own count ends it.
+
+**Tests.** `WiredFanTest.aTimedHoldEndsOnTimeThoughTheDiskHangs` and `aHungDiskRaisesAnAlarmUntilItReturns`, `TimedHoldsTest`, and `EquipmentFolderTest.aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed`.

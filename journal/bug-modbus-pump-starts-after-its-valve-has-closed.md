@@ -1,4 +1,4 @@
-# A pump started after its valve had closed (open)
+# A pump started after its valve had closed
 
 **Found by.** A tester of the fix for [modbus-unanswered-write-keeps-another-hold](bug-modbus-unanswered-write-keeps-another-hold.md), on real processes.
 
@@ -11,6 +11,11 @@
 **Tried next.** A part whose hold ran out before it had stood whole was given up, and the equipment showed `fault`. That [locked out a drive that was only busy](bug-modbus-busy-drive-is-given-up-for-good.md), and
 `rouse replace`, the only way on, then wrote the very line, since it is committed and in the shard's bag. It was undone.
 
-**What stands.** The holds of a part begin together and end on time. A line that is stuck until then is written afterwards. A whole fix needs the gateway to drop one committed line, and the shard to take it out of its bag.
+**Fix.** The timed holds of a stage count from one shared start. In the [reconciler](wired-reconciler.md) a hold that runs out is simply no longer wanted, so its value is never
+written, and the acknowledgement says `dropped`. A write also carries the time of the next lapse into the bridge's queue, and is not sent after it. A restarted gateway takes the hold's age
+from the repeated commit, since its journal has too much left.
 
-**Test.** `HoldsOnFaultyEquipmentTest.noLineIsWrittenOnceAHoldAboveItHasEnded` is the expected failure.
+**What stays.** A `put` below a timed hold is still written late, as every committed command is. The acknowledgement says how late, and the shard reports that the two never stood together.
+The old expected failure asked that such a `put` be dropped, so it was replaced by one test for two holds and one for a hold and a `put`.
+
+**Tests.** `TimedHoldsTest`.

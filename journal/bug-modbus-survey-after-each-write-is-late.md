@@ -1,4 +1,4 @@
-# On a serial line a healthy drive misses the action bound
+# On a serial line a healthy drive missed the action bound
 
 **Found by.** A tester of the clients and connectors, on real processes.
 
@@ -6,12 +6,11 @@
 
 **Cause.** A write waits for a whole survey that began after it was owed, and another follows it.
 
-**Open.** Two changes were worked out on paper, and neither was built.
+**Why it stayed open.** Both ways out that were worked out on paper kept the survey as one piece, so either the look for an override or the sensors' freshness had to give.
 
-- Between writes, read only the register that was just written. That meets the bound here, but widens the time in which an override is written over.
-- Between writes, read only the actuators. That is safe if the sensors are still read every 3 s, which by arithmetic leaves about 10 s for this part and up to 8 s for the hold.
+**Fix.** The unit of work is one request. Before a write the gateway reads that point, the lines before it, the signals, and the other actuators if they take no more than four requests.
+After it, it reads that point. Routine readings go on between, and one that is 2.5 s old takes every second turn.
 
-The second was looked at again, once the actuators could be read alone. To fit this part into the bound, the sensors would be read every 2.9 s where it is now 1.9 s, so a `when for` timer would miss longer dips.
-And it does nothing for a drive whose scattered registers are actuators. So either the look for an override or the sensors' freshness must give, and both are worth more than the lateness.
+**Cost.** On equipment with many scattered actuators, an override of one that the part does not command is seen only at its routine reading.
 
-**Test.** `WiredMetersTest.eightWritesToADriveOfThirtyScatteredRegistersOnASerialLineAreMadeInTime`, which is expected to fail.
+**Test.** `WiredMetersTest.eightWritesToADriveOfThirtyScatteredRegistersOnASerialLineAreMadeInTime`.

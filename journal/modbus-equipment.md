@@ -32,3 +32,6 @@ So a snapshot's value outside the point's range is not written, and lowering `ma
 `com.digitalpetri.modbus` is asynchronous and built on Netty, which the nodes already load; j2mod would need a thread for each
 device. Its reconnection is not used: a connection that was silently made again would hide a drive's restart between a write and
 its read-back.
+
+Since [the bridge's queue](modbus-bridge-queue.md), only its encoding of requests and its event loop are used. Its client has threads and timers of its own, so nothing under it could run on the
+virtual clock, and it does not check an answer's unit. The two sections above describe 0.2.0; [the reconciler](wired-reconciler.md) has what replaced them.
