@@ -6,4 +6,4 @@
 
 **Fix.** [One queue for each bridge](modbus-bridge-queue.md).
 
-**Tests.** `BridgeTest`.
+**Tests.** `BridgeQueueTest`.

@@ -20,4 +20,11 @@
       <artifactId>rouse-gateway</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/releases</directory>
+      </testResource>
+    </testResources>
+  </build>
 </project>

@@ -3,7 +3,7 @@ package org.rouse.modbus;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.modbus.Request.Answer;
+import org.rouse.modbus.ModbusRequest.Answer;
 import org.rouse.platform.Loop;
 
 /**
@@ -13,13 +13,13 @@ import org.rouse.platform.Loop;
  * whose connection had been used before, and closes under it, is sent once more on a new one.
  */
 final class BridgeConnection {
-    private final Network network;
+    private final ModbusNetwork network;
     private final Loop loop;
     private final String host;
     private final int port;
     private final IntSupplier transactions;
 
-    private Network.@Nullable Connection connection;
+    private ModbusNetwork.@Nullable Connection connection;
     private @Nullable Exchange exchange;
     private Loop.@Nullable Timer timer;
     private boolean hasAnswered;
@@ -27,7 +27,7 @@ final class BridgeConnection {
 
     /** A request, from when it is handed over until it ends. */
     private static final class Exchange {
-        final Request request;
+        final ModbusRequest request;
         final int unit;
         final long timeoutUs;
         final long untilUs;
@@ -37,7 +37,7 @@ final class BridgeConnection {
 
         boolean sawOtherFrames;
 
-        Exchange(Request request, int unit, long timeoutUs, long untilUs, Consumer<Answer> then) {
+        Exchange(ModbusRequest request, int unit, long timeoutUs, long untilUs, Consumer<Answer> then) {
             this.request = request;
             this.unit = unit;
             this.timeoutUs = timeoutUs;
@@ -46,7 +46,7 @@ final class BridgeConnection {
         }
     }
 
-    BridgeConnection(Network network, Loop loop, String host, int port, IntSupplier transactions) {
+    BridgeConnection(ModbusNetwork network, Loop loop, String host, int port, IntSupplier transactions) {
         this.network = network;
         this.loop = loop;
         this.host = host;
@@ -59,7 +59,7 @@ final class BridgeConnection {
     }
 
     /** The request is not sent after {@code untilUs}, and its time-out does not begin before {@code fromUs}. */
-    void ask(Request request, int unit, long timeoutUs, long fromUs, long untilUs, Consumer<Answer> then) {
+    void ask(ModbusRequest request, int unit, long timeoutUs, long fromUs, long untilUs, Consumer<Answer> then) {
         if (exchange != null) {
             throw new IllegalStateException("a connection to " + host + " has two requests");
         }
@@ -81,12 +81,12 @@ final class BridgeConnection {
 
     void close() {
         reset();
-        end(new Request.Lost("the connection was given up"));
+        end(new ModbusRequest.Lost("the connection was given up"));
     }
 
     private void connect(Exchange waiting) {
         giveUpAfter(waiting, true, 0);
-        connection = network.connect(host, port, new Network.Listener() {
+        connection = network.connect(host, port, new ModbusNetwork.Listener() {
             @Override
             public void opened() {
                 send(waiting);
@@ -114,7 +114,7 @@ final class BridgeConnection {
                 if (exchange != null && wasUsed) {
                     connect(exchange);
                 } else {
-                    end(new Request.Lost(why));
+                    end(new ModbusRequest.Lost(why));
                 }
             }
         });
@@ -122,7 +122,10 @@ final class BridgeConnection {
 
     private void send(Exchange current) {
         if (loop.nowUs() >= current.untilUs) {
-            end(current.transaction < 0 ? new Request.Unsent() : new Request.Lost("the connection has closed"));
+            end(
+                    current.transaction < 0
+                            ? new ModbusRequest.Unsent()
+                            : new ModbusRequest.Lost("the connection has closed"));
         } else if (connection != null) {
             current.transaction = transactions.getAsInt();
             giveUpAfter(current, false, Math.max(0, cloggedUntilUs - loop.nowUs()));
@@ -134,7 +137,7 @@ final class BridgeConnection {
         cancelTimer();
         timer = loop.after(current.timeoutUs + extraUs, () -> {
             reset();
-            end(new Request.Lost(
+            end(new ModbusRequest.Lost(
                     (isConnecting ? "no connection" : "no answer") + " within " + current.timeoutUs / 1_000 + " ms"
                             + (current.sawOtherFrames ? ", only frames for another unit or request" : ""),
                     isConnecting));

@@ -18,11 +18,11 @@ import org.rouse.proxy.Port;
 
 /** All of one gateway's Modbus TCP equipment. */
 public final class ModbusAdapter implements Adapter {
-    private final Network network;
+    private final ModbusNetwork network;
     private final Loop loop;
-    private final Map<String, Bridge> bridges = new HashMap<>();
+    private final Map<String, BridgeQueue> bridges = new HashMap<>();
 
-    public ModbusAdapter(Network network, Loop loop) {
+    public ModbusAdapter(ModbusNetwork network, Loop loop) {
         this.network = network;
         this.loop = loop;
     }
@@ -58,9 +58,9 @@ public final class ModbusAdapter implements Adapter {
     @Override
     public Port connect(DeviceSpec device) {
         ModbusSpec modbus = device.getModbus();
-        Bridge bridge = bridges.computeIfAbsent(
+        BridgeQueue bridge = bridges.computeIfAbsent(
                 modbus.getHost().toLowerCase(Locale.ROOT) + ":" + modbus.getPort(),
-                address -> new Bridge(network, loop, () -> bridges.remove(address)));
+                address -> new BridgeQueue(network, loop, () -> bridges.remove(address)));
         return new ModbusPort(modbus, registers(device), bridge, loop);
     }
 

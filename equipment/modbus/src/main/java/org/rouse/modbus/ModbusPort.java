@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec.Function;
 import org.rouse.messages.proto.RegisterSpec.Table;
-import org.rouse.modbus.Request.Answer;
-import org.rouse.modbus.Request.Declined;
-import org.rouse.modbus.Request.Done;
+import org.rouse.modbus.ModbusRequest.Answer;
+import org.rouse.modbus.ModbusRequest.Declined;
+import org.rouse.modbus.ModbusRequest.Done;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Equipment;
 import org.rouse.proxy.Port;
@@ -36,7 +36,7 @@ final class ModbusPort implements Port {
     /** Where each point that can be read is read. */
     private final Map<Integer, Register> sources = new HashMap<>();
 
-    private final Bridge.Unit unit;
+    private final BridgeQueue.Unit unit;
     private final Loop loop;
     /** The function that each point was last written by. */
     private final Map<Integer, Function> proven = new HashMap<>();
@@ -47,7 +47,7 @@ final class ModbusPort implements Port {
 
     private Urgency urgency = Urgency.POLL;
 
-    ModbusPort(ModbusSpec spec, List<Register> registers, Bridge bridge, Loop loop) {
+    ModbusPort(ModbusSpec spec, List<Register> registers, BridgeQueue bridge, Loop loop) {
         this.spec = spec;
         this.registers = registers;
         this.loop = loop;
@@ -94,23 +94,26 @@ final class ModbusPort implements Port {
                 .mapToInt(point -> source(point).address() + source(point).width())
                 .max()
                 .orElse(start.address() + start.width());
-        ask(Request.read(start.spec().getTable(), start.address(), end - start.address()), Long.MAX_VALUE, answer -> {
-            if (answer instanceof Done done) {
-                Map<Integer, Value> values = new HashMap<>();
-                for (int point : batch) {
-                    int from = source(point).address() - start.address();
-                    Value value = source(point)
-                            .decode(done.words()
-                                    .subList(from, from + source(point).width()));
-                    values.put(point, requireNonNullElse(value, Equipment.NOT_A_NUMBER));
-                }
-                then.accept(new Readings(values));
-            } else {
-                // A write-only register may refuse to be read, which still shows that the unit is there.
-                Reply failure = failure(answer);
-                then.accept(batch.isEmpty() && failure instanceof Refused ? new Readings(Map.of()) : failure);
-            }
-        });
+        ask(
+                ModbusRequest.read(start.spec().getTable(), start.address(), end - start.address()),
+                Long.MAX_VALUE,
+                answer -> {
+                    if (answer instanceof Done done) {
+                        Map<Integer, Value> values = new HashMap<>();
+                        for (int point : batch) {
+                            int from = source(point).address() - start.address();
+                            Value value = source(point)
+                                    .decode(done.words()
+                                            .subList(from, from + source(point).width()));
+                            values.put(point, requireNonNullElse(value, Equipment.NOT_A_NUMBER));
+                        }
+                        then.accept(new Readings(values));
+                    } else {
+                        // A write-only register may refuse to be read, which still shows that the unit is there.
+                        Reply failure = failure(answer);
+                        then.accept(batch.isEmpty() && failure instanceof Refused ? new Readings(Map.of()) : failure);
+                    }
+                });
     }
 
     /** A unit that lacks a function should say so, and is tried by the other at once. Some refuse it otherwise or ignore it, and get the other next time. */
@@ -171,17 +174,17 @@ final class ModbusPort implements Port {
         Register register = registers.get(point);
         Table table = register.spec().getTable();
         if (function == Function.MULTIPLE) {
-            ask(Request.writeMultiple(table, register.address(), words), untilUs, then);
+            ask(ModbusRequest.writeMultiple(table, register.address(), words), untilUs, then);
             return;
         }
-        ask(Request.writeSingle(table, register.address() + index, words.get(index)), untilUs, answer -> {
+        ask(ModbusRequest.writeSingle(table, register.address() + index, words.get(index)), untilUs, answer -> {
             if (isAccepted(answer) && index + 1 < words.size()) {
                 write(point, function, words, index + 1, loop.nowUs() + timeoutUs(), then);
             } else {
                 then.accept(
                         index == 0 || isAccepted(answer)
                                 ? answer
-                                : new Request.Lost("only part of the value was written"));
+                                : new ModbusRequest.Lost("only part of the value was written"));
             }
         });
     }
@@ -197,17 +200,17 @@ final class ModbusPort implements Port {
         }
         // A wide value is split only for a unit that says it must be, since half of one is a value that nobody
         // commanded.
-        if (register.width() == 1 && !(answer instanceof Request.Unsent)) {
+        if (register.width() == 1 && !(answer instanceof ModbusRequest.Unsent)) {
             untried.put(point, other(function));
         }
         return failure(answer);
     }
 
-    private void ask(Request request, long untilUs, Consumer<Answer> then) {
+    private void ask(ModbusRequest request, long untilUs, Consumer<Answer> then) {
         askWhileBusy(request, untilUs, BUSY_PAUSES, then);
     }
 
-    private void askWhileBusy(Request request, long untilUs, int pausesLeft, Consumer<Answer> then) {
+    private void askWhileBusy(ModbusRequest request, long untilUs, int pausesLeft, Consumer<Answer> then) {
         unit.ask(request, urgency, untilUs, answer -> {
             boolean isBusy = answer instanceof Declined declined
                     && (declined.code() == Declined.BUSY
@@ -222,7 +225,7 @@ final class ModbusPort implements Port {
 
     private boolean fits(Register first, Register next, int end) {
         Table table = first.spec().getTable();
-        int most = Request.holdsBits(table) ? MOST_BITS : MOST_REGISTERS;
+        int most = ModbusRequest.holdsBits(table) ? MOST_BITS : MOST_REGISTERS;
         return next.spec().getTable() == table
                 && end - first.address() <= (spec.getLargestRead() == 0 ? most : Math.min(most, spec.getLargestRead()));
     }
@@ -243,6 +246,6 @@ final class ModbusPort implements Port {
         if (answer instanceof Declined declined) {
             return declined.isFromBridge() ? new Unanswered(declined.why()) : new Refused(declined.why());
         }
-        return answer instanceof Request.Lost lost ? new Unanswered(lost.why()) : new NotSent();
+        return answer instanceof ModbusRequest.Lost lost ? new Unanswered(lost.why()) : new NotSent();
     }
 }

@@ -18,7 +18,7 @@ import org.rouse.proxy.Port;
 import org.rouse.tuples.Value;
 
 /** A bridge to a serial line of units with holding registers, and the adapter of a gateway that reaches it. */
-final class SerialLine implements Network {
+final class SerialLine implements ModbusNetwork {
     private static final long REQUEST_US = 25_000;
 
     final VirtualClock clock = new VirtualClock(0);

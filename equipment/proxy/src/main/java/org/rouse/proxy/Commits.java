@@ -24,7 +24,7 @@ import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.platform.Loop;
-import org.rouse.proxy.Output.Command;
+import org.rouse.proxy.Actuator.Command;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.wire.Op;
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Port.Urgency;
-import org.rouse.proxy.Survey.Batch;
+import org.rouse.proxy.ReadPlan.Batch;
 import org.rouse.tuples.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,7 @@ final class Driver {
     private final Port port;
     private final Outputs outputs;
     private final WriteLease lease;
-    private final Survey survey;
+    private final ReadPlan plan;
     private final Consumer<Round> onRound;
     private final Map<Integer, Value> readings = new HashMap<>();
     private final Map<Integer, Value> untold = new TreeMap<>();
@@ -94,7 +94,7 @@ final class Driver {
         this.outputs = outputs;
         this.lease = lease;
         this.onRound = onRound;
-        survey = new Survey(equipment, port, outputs.signals().points());
+        plan = new ReadPlan(equipment, port, outputs.signals().points());
     }
 
     /** At the end of each of the device's turns, since anything may have changed. */
@@ -123,7 +123,7 @@ final class Driver {
     /** Whether the points, and those that show an override, have been read by later requests than this one. If not, they will be. */
     boolean lookAt(Collection<Integer> points, long afterRequest) {
         long after = Math.max(afterRequest, blindUpTo);
-        List<Batch> batches = survey.vouchingFor(points);
+        List<Batch> batches = plan.vouchingFor(points);
         batches.forEach(batch -> batch.wantedAfter = Math.max(batch.wantedAfter, after));
         return batches.stream().allMatch(batch -> batch.answeredIn > after);
     }
@@ -152,7 +152,7 @@ final class Driver {
     }
 
     private Optional<String> fault() {
-        return survey.first(batch -> batch.refusal != null)
+        return plan.first(batch -> batch.refusal != null)
                 .map(batch -> "it refuses to be read: " + batch.refusal)
                 .or(() -> outputs.refusal().filter(why -> outputs.override().isEmpty()));
     }
@@ -175,15 +175,15 @@ final class Driver {
         } else {
             Batch batch = unanswered != null
                     ? unanswered
-                    : survey.first(each -> each.answeredIn <= silentUpTo)
-                            .orElseGet(() -> survey.vouchingFor(List.of()).get(0));
+                    : plan.first(each -> each.answeredIn <= silentUpTo)
+                            .orElseGet(() -> plan.vouchingFor(List.of()).get(0));
             read(batch, attention.forSafety || !outputs.lines().isEmpty() || isSought() ? urgency() : Urgency.POLL);
         }
     }
 
     /** Whether the shard has asked after the equipment since the last request began. */
     private boolean isSought() {
-        return survey.first(batch -> batch.wantedAfter >= requestsBegun).isPresent();
+        return plan.first(batch -> batch.wantedAfter >= requestsBegun).isPresent();
     }
 
     private void serve() {
@@ -195,14 +195,14 @@ final class Driver {
             return;
         }
         Map<Batch, Long> periodsUs = periodsUs();
-        Batch routine = survey.batches().stream()
+        Batch routine = plan.batches().stream()
                 .max(Comparator.comparingDouble(
                         batch -> (double) (nowUs - batch.askedUs) / periodsUs.getOrDefault(batch, IDLE_PERIOD_US)))
                 .orElseThrow();
-        Batch oldest = survey.batches().stream()
+        Batch oldest = plan.batches().stream()
                 .min(Comparator.comparingLong(batch -> batch.askedUs))
                 .orElseThrow();
-        Optional<Batch> needed = neededFor(step).or(() -> survey.first(batch -> batch.answeredIn <= batch.wantedAfter));
+        Optional<Batch> needed = neededFor(step).or(() -> plan.first(batch -> batch.answeredIn <= batch.wantedAfter));
         if (step instanceof Reconciler.Write write) {
             write(write.point(), write.command());
         } else if (needed.isPresent()) {
@@ -214,7 +214,7 @@ final class Driver {
             read(routine, isWatched ? Urgency.TRANSACTION : Urgency.POLL);
             wasRoutine = true;
         } else {
-            long dueUs = survey.batches().stream()
+            long dueUs = plan.batches().stream()
                     .mapToLong(batch -> batch.askedUs + periodsUs.getOrDefault(batch, IDLE_PERIOD_US))
                     .min()
                     .orElseThrow();
@@ -231,9 +231,9 @@ final class Driver {
                 outputs.lines(),
                 new Reconciler.Sight(
                         signals.points(),
-                        survey.guards(),
-                        point -> survey.isFresh(point, staleUpTo, nowUs),
-                        point -> survey.of(point).readIn > Math.max(lastWrite, staleUpTo),
+                        plan.guards(),
+                        point -> plan.isFresh(point, staleUpTo, nowUs),
+                        point -> plan.of(point).readIn > Math.max(lastWrite, staleUpTo),
                         signals.readIn()),
                 new Reconciler.Permits(
                         !signals.isLocal() && lease.isHeld() && outputs.file().isSaved(),
@@ -246,7 +246,7 @@ final class Driver {
         if (!(step instanceof Reconciler.Read read)) {
             return Optional.empty();
         }
-        List<Batch> batches = read.points().stream().map(survey::of).toList();
+        List<Batch> batches = read.points().stream().map(plan::of).toList();
         return batches.stream().anyMatch(batch -> batch.refusal != null)
                 ? Optional.empty()
                 : batches.stream().min(Comparator.comparingLong(batch -> batch.readIn));
@@ -256,15 +256,15 @@ final class Driver {
     private Map<Batch, Long> periodsUs() {
         Map<Batch, Long> periodsUs = new HashMap<>();
         if (!attention.points.isEmpty()) {
-            survey.vouchingFor(attention.points).forEach(batch -> periodsUs.put(batch, WATCHFUL_PERIOD_US));
+            plan.vouchingFor(attention.points).forEach(batch -> periodsUs.put(batch, WATCHFUL_PERIOD_US));
         }
         outputs.unsettled().forEach((point, output) -> {
-            if (output.state() instanceof Output.Taken) {
+            if (output.state() instanceof Actuator.Taken) {
                 boolean isDirect = equipment.point(point).reading() == Equipment.Reading.DIRECT;
-                periodsUs.merge(survey.of(point), isDirect ? READ_BACK_PERIOD_US : WATCHFUL_PERIOD_US, Math::min);
+                periodsUs.merge(plan.of(point), isDirect ? READ_BACK_PERIOD_US : WATCHFUL_PERIOD_US, Math::min);
             }
         });
-        survey.batches().stream()
+        plan.batches().stream()
                 .filter(batch -> batch.refusal != null)
                 .forEach(batch -> periodsUs.put(batch, FAULTY_PERIOD_US));
         return periodsUs;
@@ -278,10 +278,10 @@ final class Driver {
         long request = begin();
         batch.askedUs = askedUs;
         port.read(batch.points, urgency, reply -> {
-            survey.requestEnded(loop.nowUs() - askedUs, reply instanceof Port.Readings);
+            plan.requestEnded(loop.nowUs() - askedUs, reply instanceof Port.Readings);
             unanswered = reply instanceof Port.Unanswered ? batch : null;
             if (reply instanceof Port.Refused refused) {
-                survey.refused(batch, request, refused.why());
+                plan.refused(batch, request, refused.why());
             }
             end(reply, reply instanceof Port.Readings read && takeIn(batch, read.byPoint(), request));
         });
@@ -290,18 +290,18 @@ final class Driver {
     /** Says whether the reading ends a blind time that nobody has been told of. */
     private boolean takeIn(Batch batch, Map<Integer, Value> values, long request) {
         boolean afterSilence = silentUpTo > 0 && batch.readIn <= silentUpTo;
-        long beforeUs = survey.read(batch, request, loop.nowUs());
-        long unwatchedUs = survey.unwatchedUs(loop.nowUs());
-        boolean isLate = unwatchedUs - beforeUs > Survey.LONGEST_UNREAD_US;
+        long beforeUs = plan.read(batch, request, loop.nowUs());
+        long unwatchedUs = plan.unwatchedUs(loop.nowUs());
+        boolean isLate = unwatchedUs - beforeUs > ReadPlan.LONGEST_UNREAD_US;
         readings.putAll(values);
         untold.putAll(values);
         boolean isAlone = outputs.saw(values, loop.nowUs(), request, afterSilence);
         if (batch.points.isEmpty()
-                || survey.guards().isEmpty()
-                || batch.points.stream().anyMatch(survey::isNeededToWrite)) {
+                || plan.guards().isEmpty()
+                || batch.points.stream().anyMatch(plan::isNeededToWrite)) {
             lease.surveyed(isAlone, isLate);
         }
-        if (unwatchedUs - Math.max(beforeUs, gapToldUs) <= Survey.LONGEST_UNREAD_US) {
+        if (unwatchedUs - Math.max(beforeUs, gapToldUs) <= ReadPlan.LONGEST_UNREAD_US) {
             return false;
         }
         // The gateway may have hung between the equipment's answer and now.
@@ -311,13 +311,13 @@ final class Driver {
         return true;
     }
 
-    private void write(int point, Output.Command command) {
+    private void write(int point, Actuator.Command command) {
         lastWrite = begin();
         boolean wasInDoubt = outputs.at(point).inDoubt().contains(command.value());
         outputs.change(point, output -> output.doubting(command.value()));
         long untilUs = Math.min(askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : attention.nextLapseUs);
         port.write(point, command.value(), urgency(), untilUs, reply -> {
-            survey.requestEnded(loop.nowUs() - askedUs, false);
+            plan.requestEnded(loop.nowUs() - askedUs, false);
             if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {
                 outputs.change(point, output -> output.cleared(command.value()));
             }
@@ -350,7 +350,7 @@ final class Driver {
         } else if (!(reply instanceof Port.NotSent)) {
             failures = 0;
             if (reach != Reach.ANSWERING
-                    && survey.first(batch -> batch.answeredIn <= silentUpTo).isEmpty()) {
+                    && plan.first(batch -> batch.answeredIn <= silentUpTo).isEmpty()) {
                 reach = Reach.ANSWERING;
             }
         }

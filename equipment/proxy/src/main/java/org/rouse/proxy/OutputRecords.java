@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.proxy.Actuator.Changed;
+import org.rouse.proxy.Actuator.Command;
+import org.rouse.proxy.Actuator.Stood;
 import org.rouse.proxy.Equipment.Point;
-import org.rouse.proxy.Output.Changed;
-import org.rouse.proxy.Output.Command;
-import org.rouse.proxy.Output.Stood;
 import org.rouse.tuples.Value;
 
-/** An {@link Output} as the gateway's disk and the shard's log have it, in this release and the earlier ones. */
+/** An {@link Actuator} as the gateway's disk and the shard's log have it, in this release and the earlier ones. */
 public final class OutputRecords {
     /** The newest format of {@link WrittenOutputs}. */
     public static final int FORMAT = 3;
@@ -24,15 +24,15 @@ public final class OutputRecords {
     private OutputRecords() {}
 
     /** Empty if nothing is known. */
-    static Optional<WrittenOutputs.Output> stored(Point point, Output output, boolean isOverridden) {
+    static Optional<WrittenOutputs.Output> stored(Point point, Actuator output, boolean isOverridden) {
         Command wanted = output.wanted();
         Stream<Value> mayShow = wanted == null
                 ? output.inDoubt().stream()
-                : output.state() instanceof Output.Standing
+                : output.state() instanceof Actuator.Standing
                         ? Stream.of()
                         : Stream.concat(
                                 output.inDoubt().stream(),
-                                Stream.of(wanted.value()).filter(value -> output.state() instanceof Output.Owed));
+                                Stream.of(wanted.value()).filter(value -> output.state() instanceof Actuator.Owed));
         WrittenOutputs.Output.Builder record = WrittenOutputs.Output.newBuilder()
                 .setPlace(point.place())
                 .setOverridden(isOverridden)
@@ -87,11 +87,11 @@ public final class OutputRecords {
         return migrated.getByPointMap();
     }
 
-    static Output restored(WrittenOutputs.Output record) {
+    static Actuator restored(WrittenOutputs.Output record) {
         List<Value> inDoubt =
                 record.getMayShowList().stream().map(Protos::value).distinct().toList();
         if (!record.hasValue()) {
-            return Output.UNKNOWN.withDoubts(inDoubt);
+            return Actuator.UNKNOWN.withDoubts(inDoubt);
         }
         Command command = new Command(record.getTuple(), Protos.value(record.getValue()), false);
         Stood stood = new Stood(command, record.hasShown() ? Protos.value(record.getShown()) : command.value());
@@ -100,13 +100,14 @@ public final class OutputRecords {
         }
         // Before format 3, what stood in place of a value was kept in words. The next reading tells it again.
         return record.getInsteadCount() > 0
-                ? new Output(command, stood, inDoubt, new Output.Taken(Long.MIN_VALUE))
-                : new Output(null, stood, inDoubt, new Output.Standing());
+                ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE))
+                : new Actuator(null, stood, inDoubt, new Actuator.Standing());
     }
 
     /** An override that a record tells of, until a reading says what the register shows. */
-    static Output overridden(Stood stood) {
-        return new Output(null, stood, List.of(), new Changed(Output.Cause.OTHER_WRITER, Equipment.NOT_A_NUMBER, 0));
+    static Actuator overridden(Stood stood) {
+        return new Actuator(
+                null, stood, List.of(), new Changed(Actuator.Cause.OTHER_WRITER, Equipment.NOT_A_NUMBER, 0));
     }
 
     static WrittenOutputs.Output recalled(KnownOutput logged) {
@@ -120,7 +121,7 @@ public final class OutputRecords {
     }
 
     /** {@code reading} is the last one, which is told unless a write accounts for what the register shows. */
-    static Optional<KnownOutput> logged(Point point, Output output, boolean isOverridden, @Nullable Value reading) {
+    static Optional<KnownOutput> logged(Point point, Actuator output, boolean isOverridden, @Nullable Value reading) {
         Stood stood = output.stood();
         KnownOutput.Builder known = KnownOutput.newBuilder()
                 .setPoint(point.rating().name())

@@ -22,23 +22,23 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
-import org.rouse.proxy.Output.Cause;
-import org.rouse.proxy.Output.Changed;
-import org.rouse.proxy.Output.Command;
-import org.rouse.proxy.Output.Owed;
+import org.rouse.proxy.Actuator.Cause;
+import org.rouse.proxy.Actuator.Changed;
+import org.rouse.proxy.Actuator.Command;
+import org.rouse.proxy.Actuator.Owed;
 import org.rouse.tuples.Value;
 
 /**
- * All the {@link Output}s of one piece of equipment, and the order in which they are owed. What each may show is on disk before a line
+ * All the {@link Actuator}s of one piece of equipment, and the order in which they are owed. What each may show is on disk before a line
  * is written, because after a restart nothing else tells a write that is in doubt from an override. It outlasts a new join.
  */
 final class Outputs {
     private final Equipment equipment;
     private final Signals signals;
     private final OutputFile file;
-    private final Map<Integer, Output> all = new TreeMap<>();
+    private final Map<Integer, Actuator> all = new TreeMap<>();
     /** Those of them that do not stand as wanted. */
-    private final Map<Integer, Output> unsettled = new TreeMap<>();
+    private final Map<Integer, Actuator> unsettled = new TreeMap<>();
 
     private final Map<Integer, Value> lastReadings = new HashMap<>();
 
@@ -72,13 +72,13 @@ final class Outputs {
             boolean applies = record != null
                     && (record.getPlace() == 0
                             || record.getPlace() == equipment.point(point).place());
-            Output output = record != null && applies ? OutputRecords.restored(record) : Output.UNKNOWN;
+            Actuator output = record != null && applies ? OutputRecords.restored(record) : Actuator.UNKNOWN;
             adopting |= record != null && !applies && record.getOverridden();
             put(
                     point,
-                    equipment.point(point).isReadable() || output.state() instanceof Output.Standing
+                    equipment.point(point).isReadable() || output.state() instanceof Actuator.Standing
                             ? output
-                            : Output.UNKNOWN);
+                            : Actuator.UNKNOWN);
         }
     }
 
@@ -86,11 +86,11 @@ final class Outputs {
         return Collections.unmodifiableSet(all.keySet());
     }
 
-    Output at(int point) {
-        return all.getOrDefault(point, Output.UNKNOWN);
+    Actuator at(int point) {
+        return all.getOrDefault(point, Actuator.UNKNOWN);
     }
 
-    Map<Integer, Output> unsettled() {
+    Map<Integer, Actuator> unsettled() {
         return Collections.unmodifiableMap(unsettled);
     }
 
@@ -110,13 +110,13 @@ final class Outputs {
     void resume(Map<Integer, Command> wanted, Predicate<Command> isUnacknowledged) {
         List<Integer> open = new ArrayList<>();
         wanted.forEach((point, command) -> {
-            Output before = at(point);
-            Output.Stood stood = before.stood();
+            Actuator before = at(point);
+            Actuator.Stood stood = before.stood();
             boolean isReadable = equipment.point(point).isReadable();
             if (adopting && stood == null && isReadable) {
                 put(
                         point,
-                        OutputRecords.overridden(new Output.Stood(command, command.value()))
+                        OutputRecords.overridden(new Actuator.Stood(command, command.value()))
                                 .resume(command));
             } else if (!isReadable && isUnacknowledged.test(command)) {
                 put(point, before.want(command));
@@ -164,7 +164,7 @@ final class Outputs {
         commanded.clear();
     }
 
-    void change(int point, UnaryOperator<Output> transition) {
+    void change(int point, UnaryOperator<Actuator> transition) {
         put(point, transition.apply(at(point)));
         Queue<Command> later = commanded.get(point);
         if (later != null && !later.isEmpty() && !unsettled.containsKey(point)) {
@@ -187,7 +187,7 @@ final class Outputs {
         for (Map.Entry<Integer, Value> reading : new TreeMap<>(readings).entrySet()) {
             Equipment.Point point = equipment.point(reading.getKey());
             if (point.isActuator()) {
-                Output.Seen seen = new Output.Seen(reading.getValue(), nowUs, request, cause);
+                Actuator.Seen seen = new Actuator.Seen(reading.getValue(), nowUs, request, cause);
                 if (!seen.value().equals(lastReadings.put(reading.getKey(), seen.value()))) {
                     known = null;
                 }
@@ -200,7 +200,7 @@ final class Outputs {
     }
 
     void silenced() {
-        List.copyOf(unsettled.keySet()).forEach(point -> change(point, Output::silenced));
+        List.copyOf(unsettled.keySet()).forEach(point -> change(point, Actuator::silenced));
     }
 
     /** An operator's word that whatever the equipment shows may be written over. */
@@ -220,7 +220,7 @@ final class Outputs {
         logged.stream().filter(KnownOutput::hasValue).forEach(output -> byName.put(output.getPoint(), output));
         for (int point : List.copyOf(all.keySet())) {
             KnownOutput output = byName.get(equipment.nameOf(point));
-            Output.Stood stood = at(point).stood();
+            Actuator.Stood stood = at(point).stood();
             if (output != null
                     && output.getPlace() == equipment.point(point).place()
                     && (output.getOverridden()
@@ -254,7 +254,7 @@ final class Outputs {
             return Optional.of("it is under local control");
         }
         return overrides().findFirst().map(point -> {
-            Output.Stood stood = at(point).stood();
+            Actuator.Stood stood = at(point).stood();
             return equipment.nameOf(point) + " is " + ((Changed) at(point).state()).reading()
                     + (stood == null
                             ? ""
@@ -263,7 +263,7 @@ final class Outputs {
     }
 
     Optional<String> refusal() {
-        for (Map.Entry<Integer, Output> each : unsettled.entrySet()) {
+        for (Map.Entry<Integer, Actuator> each : unsettled.entrySet()) {
             Command wanted = each.getValue().wanted();
             if (wanted != null && each.getValue().state() instanceof Owed owed && owed.refusal() != null) {
                 return Optional.of("it refuses " + wanted.value() + " for " + equipment.nameOf(each.getKey()) + ": "
@@ -313,7 +313,7 @@ final class Outputs {
         }
     }
 
-    private void takeBack(Predicate<Output> which) {
+    private void takeBack(Predicate<Actuator> which) {
         List<Integer> points =
                 all.keySet().stream().filter(point -> which.test(at(point))).toList();
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
@@ -351,9 +351,9 @@ final class Outputs {
         return isOverridden(point) && !at(point).isNotKept();
     }
 
-    private void put(int point, Output output) {
+    private void put(int point, Actuator output) {
         if (!output.equals(all.put(point, output))) {
-            unsettled.compute(point, (same, before) -> output.state() instanceof Output.Standing ? null : output);
+            unsettled.compute(point, (same, before) -> output.state() instanceof Actuator.Standing ? null : output);
             touch();
         }
     }

@@ -41,12 +41,12 @@ final class PartTimes {
             if (!memory.holds().all().contains(hold)) {
                 return sinceUs;
             }
-            Output output = outputs.at(hold.op().point());
+            Actuator output = outputs.at(hold.op().point());
             boolean isCovered = !hold.tuple().equals(memory.output(hold.op().point()));
             if (!isCovered && output.isNotKept()) {
                 return NOT_YET;
             }
-            boolean hasIt = isCovered || output.hasTaken(hold.id()) || output.state() instanceof Output.Taken;
+            boolean hasIt = isCovered || output.hasTaken(hold.id()) || output.state() instanceof Actuator.Taken;
             return hasIt ? Math.min(sinceUs, nowUs) : sinceUs;
         });
         if (commanded.stream().noneMatch(outputs.unsettled()::containsKey)) {

@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.rouse.proxy.Output.Changed;
-import org.rouse.proxy.Output.Command;
-import org.rouse.proxy.Output.Owed;
-import org.rouse.proxy.Output.Taken;
+import org.rouse.proxy.Actuator.Changed;
+import org.rouse.proxy.Actuator.Command;
+import org.rouse.proxy.Actuator.Owed;
+import org.rouse.proxy.Actuator.Taken;
 
 /**
  * Chooses the next request that brings a piece of equipment to what is wanted. It keeps nothing, and knows no protocol.
@@ -33,7 +33,7 @@ final class Reconciler {
      */
     record Situation(
             Equipment equipment,
-            Map<Integer, Output> unsettled,
+            Map<Integer, Actuator> unsettled,
             List<Integer> lines,
             Sight sight,
             Permits permits,
@@ -73,7 +73,7 @@ final class Reconciler {
 
     static Step next(Situation now) {
         List<Changed> overrides = now.unsettled.values().stream()
-                .map(Output::state)
+                .map(Actuator::state)
                 .filter(Changed.class::isInstance)
                 .map(Changed.class::cast)
                 .toList();
@@ -123,7 +123,7 @@ final class Reconciler {
 
     /** Feedback may follow only once a later line has started the equipment, so it is not waited for. */
     private static boolean holdsUpLaterLines(Situation now, int point) {
-        Output output = now.unsettled.get(point);
+        Actuator output = now.unsettled.get(point);
         if (output == null || output.wanted() == null || output.wanted().endsHold()) {
             return false;
         }
@@ -147,16 +147,17 @@ final class Reconciler {
     private static Optional<Write> writeAt(Situation now, int point) {
         return Optional.ofNullable(now.unsettled.get(point))
                 .filter(output -> output.state() instanceof Owed)
-                .map(Output::wanted)
+                .map(Actuator::wanted)
                 .map(command -> new Write(point, command));
     }
 
     private static Owed owed(Situation now, Write write) {
-        return (Owed) now.unsettled.getOrDefault(write.point, Output.UNKNOWN).state();
+        return (Owed) now.unsettled.getOrDefault(write.point, Actuator.UNKNOWN).state();
     }
 
     private static long tupleInForce(Situation now, int point) {
-        Output.Stood stood = now.unsettled.getOrDefault(point, Output.UNKNOWN).stood();
+        Actuator.Stood stood =
+                now.unsettled.getOrDefault(point, Actuator.UNKNOWN).stood();
         return stood == null ? Long.MAX_VALUE : stood.command().tuple();
     }
 }

@@ -95,6 +95,6 @@ final class WriteLease {
     }
 
     private boolean isWatching() {
-        return loop.nowUs() - surveyedUs <= Survey.LONGEST_UNREAD_US;
+        return loop.nowUs() - surveyedUs <= ReadPlan.LONGEST_UNREAD_US;
     }
 }

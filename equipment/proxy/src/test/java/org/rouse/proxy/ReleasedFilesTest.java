@@ -5,6 +5,7 @@ import static org.rouse.proxy.WiredRig.SPEED;
 import static org.rouse.proxy.WiredRig.put;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +80,8 @@ class ReleasedFilesTest {
     }
 
     private static void copy(String release, Path folder) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("../../equipment/proxy/src/test/releases", release, "files"))) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                Path.of(URI.create(String.valueOf(ReleasedFilesTest.class.getResource("/" + release + "/files")))))) {
             for (Path file : files) {
                 Files.copy(file, folder.resolve(file.getFileName()));
             }

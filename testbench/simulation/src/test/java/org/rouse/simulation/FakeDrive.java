@@ -17,7 +17,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.modbus.ModbusAdapter;
-import org.rouse.modbus.Network;
+import org.rouse.modbus.ModbusNetwork;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.EquipmentDisk;
 import org.rouse.proxy.EquipmentHost;
@@ -58,7 +58,7 @@ final class FakeDrive {
     }
 
     EquipmentHost hostAt(String gateway, Loop loop, RandomGenerator random) {
-        Network network = (host, port, listener) -> new FakeConnection(gateway, loop, listener);
+        ModbusNetwork network = (host, port, listener) -> new FakeConnection(gateway, loop, listener);
         return new EquipmentHost(gateway, loop, random, new ModbusAdapter(network, loop), diskAt(loop));
     }
 
@@ -88,13 +88,13 @@ final class FakeDrive {
         return registers.getOrDefault(Table.HOLDING + " " + address, 0);
     }
 
-    private final class FakeConnection implements Network.Connection {
+    private final class FakeConnection implements ModbusNetwork.Connection {
         private final String gateway;
         private final Loop loop;
-        private final Network.Listener listener;
+        private final ModbusNetwork.Listener listener;
         private boolean isReset;
 
-        FakeConnection(String gateway, Loop loop, Network.Listener listener) {
+        FakeConnection(String gateway, Loop loop, ModbusNetwork.Listener listener) {
             this.gateway = gateway;
             this.loop = loop;
             this.listener = listener;

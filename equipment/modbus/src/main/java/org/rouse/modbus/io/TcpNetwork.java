@@ -13,11 +13,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import org.rouse.modbus.Network;
+import org.rouse.modbus.ModbusNetwork;
 import org.rouse.platform.Loop;
 
 /** Real connections. Each ends with a reset: after an orderly close the kernel would go on sending an abandoned write, which could land after a later one. */
-public final class TcpNetwork implements Network {
+public final class TcpNetwork implements ModbusNetwork {
     private static final int LONGEST_FRAME_BYTES = 260;
     private static final int LENGTH_OFFSET = 4;
 

@@ -15,11 +15,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.rouse.modbus.Network;
+import org.rouse.modbus.ModbusNetwork;
 import org.rouse.platform.Loop;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class TcpNetworkTest implements Loop, Network.Listener {
+class TcpNetworkTest implements Loop, ModbusNetwork.Listener {
     private static final String FRAME = "000100000003018301";
 
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -28,7 +28,7 @@ class TcpNetworkTest implements Loop, Network.Listener {
     @Test
     void aConnectionIsResetSoThatNoAbandonedWriteIsSentAgain() throws IOException, InterruptedException {
         try (ServerSocket drive = listen()) {
-            Network.Connection connection = connect(drive);
+            ModbusNetwork.Connection connection = connect(drive);
             try (Socket accepted = drive.accept()) {
                 hear(1);
                 connection.send(new byte[12]);
@@ -57,7 +57,7 @@ class TcpNetworkTest implements Loop, Network.Listener {
         return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
 
-    private Network.Connection connect(ServerSocket drive) {
+    private ModbusNetwork.Connection connect(ServerSocket drive) {
         return new TcpNetwork(this).connect(drive.getInetAddress().getHostAddress(), drive.getLocalPort(), this);
     }
 

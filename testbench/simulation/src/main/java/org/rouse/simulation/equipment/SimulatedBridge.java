@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.rouse.modbus.Network;
+import org.rouse.modbus.ModbusNetwork;
 import org.rouse.platform.Loop;
 import org.rouse.simulation.equipment.SimulatedDrive.Ailment;
 import org.rouse.simulation.equipment.SimulatedDrive.Response;
@@ -75,7 +75,7 @@ public final class SimulatedBridge {
         units.put(unit, drive);
     }
 
-    public Network.Connection connect(Peer peer, Network.Listener listener) {
+    public ModbusNetwork.Connection connect(Peer peer, ModbusNetwork.Listener listener) {
         Link link = new Link(peer, listener);
         clock.after(ONE_WAY_US, () -> {
             links.removeIf(other -> other.isReset || other.peer.isDead.getAsBoolean());
@@ -184,12 +184,12 @@ public final class SimulatedBridge {
         }
     }
 
-    private final class Link implements Network.Connection {
+    private final class Link implements ModbusNetwork.Connection {
         private final Peer peer;
-        private final Network.Listener listener;
+        private final ModbusNetwork.Listener listener;
         private boolean isReset;
 
-        Link(Peer peer, Network.Listener listener) {
+        Link(Peer peer, ModbusNetwork.Listener listener) {
             this.peer = peer;
             this.listener = listener;
         }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.proxy.Equipment.Point;
 
 /** The batches in which a piece of equipment is read, and when each last was. Requests are numbered from 1, which orders them exactly. */
-final class Survey {
+final class ReadPlan {
     /** Idle equipment is read once a second, and one request may time out. */
     static final long LONGEST_UNREAD_US = 3_000_000;
 
@@ -57,7 +57,7 @@ final class Survey {
         }
     }
 
-    Survey(Equipment equipment, Port port, List<Integer> signals) {
+    ReadPlan(Equipment equipment, Port port, List<Integer> signals) {
         this.equipment = equipment;
         this.port = port;
         List<Integer> readable = equipment.where(Point::isReadable);

@@ -15,13 +15,13 @@ import org.rouse.tuples.*;
  * Wrote the folder "files" with the jars of 0.3.0, for ReleasedFilesTest. Part 1, speed 80, is applied. Parts 2 and 3, speed 30 and
  * then speed 50 and run 1, are committed. The drive has taken speed 30, and has answered no write since.
  */
-public final class WriteEquipment implements Bus {
+public final class WriteOwedWrites implements Bus {
     private final VirtualClock clock = new VirtualClock(0);
     private final int[] registers = new int[2];
     private final WiredDevice device;
     private long logged;
 
-    private WriteEquipment(Path folder) {
+    private WriteOwedWrites(Path folder) {
         DeviceSpec.Builder spec = DeviceSpec.newBuilder().setName("b1/fan").setAddress(1).setWakePeriodMs(1_000);
         for (String name : List.of("run", "speed")) {
             spec.getModbusBuilder().addRegistersBuilder().setPoint(name).setAddress(spec.getPointsCount()).setScale(number(1));
@@ -34,7 +34,7 @@ public final class WriteEquipment implements Bus {
     }
 
     public static void main(String[] arguments) {
-        new WriteEquipment(Path.of(arguments[0])).play();
+        new WriteOwedWrites(Path.of(arguments[0])).play();
     }
 
     private void play() {

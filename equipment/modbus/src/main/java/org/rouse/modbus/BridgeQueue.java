@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.ModbusSpec;
-import org.rouse.modbus.Request.Answer;
+import org.rouse.modbus.ModbusRequest.Answer;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Port.Urgency;
 
@@ -19,7 +19,7 @@ import org.rouse.proxy.Port.Urgency;
  * <p>{@code safety} goes first. The rest go by age, and a poll counts as younger than it is, so nothing starves. A unit that has missed
  * several answers in a row is dead, and while any other is not, it gets an eighth of the time. Several share a quarter.
  */
-final class Bridge {
+final class BridgeQueue {
     private static final int MISSES_OF_THE_DEAD = 3;
     private static final int SHARES_OF_THE_LINE = 8;
     private static final int MOST_SHARES_OF_THE_DEAD = 2;
@@ -30,7 +30,7 @@ final class Bridge {
     private static final int MOST_MISSES = 8;
     private static final int TRANSACTION_MASK = 0xFFFF;
 
-    private final Network network;
+    private final ModbusNetwork network;
     private final Loop loop;
     private final Runnable onUnused;
     private final List<Unit> units = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Bridge {
     private @Nullable Unit cloggedBy;
     private Loop.@Nullable Timer timer;
 
-    private record Waiting(Request request, Urgency urgency, long sinceUs, long untilUs, Consumer<Answer> then) {}
+    private record Waiting(ModbusRequest request, Urgency urgency, long sinceUs, long untilUs, Consumer<Answer> then) {}
 
     /** One piece of equipment's place in the queue. */
     final class Unit {
@@ -64,7 +64,7 @@ final class Bridge {
         }
 
         /** The request is not sent after {@code untilUs}. */
-        void ask(Request request, Urgency urgency, long untilUs, Consumer<Answer> then) {
+        void ask(ModbusRequest request, Urgency urgency, long untilUs, Consumer<Answer> then) {
             if (waiting != null) {
                 throw new IllegalStateException(
                         "unit " + spec.getUnit() + " of " + spec.getHost() + " has two requests");
@@ -92,7 +92,7 @@ final class Bridge {
         }
 
         private void answer(Waiting request, Answer answer) {
-            if (!(answer instanceof Request.Unsent)) {
+            if (!(answer instanceof ModbusRequest.Unsent)) {
                 misses = isMiss(answer) ? Math.min(MOST_MISSES, misses + 1) : 0;
             }
             if (units.contains(this)) {
@@ -117,7 +117,7 @@ final class Bridge {
         }
     }
 
-    Bridge(Network network, Loop loop, Runnable onUnused) {
+    BridgeQueue(ModbusNetwork network, Loop loop, Runnable onUnused) {
         this.network = network;
         this.loop = loop;
         this.onUnused = onUnused;
@@ -182,8 +182,8 @@ final class Bridge {
                         Math.max(1, units.stream().filter(Unit::isDead).count()));
                 deadFromUs = loop.nowUs() + wastedUs * (SHARES_OF_THE_LINE - shares) / shares;
             }
-            free(connection, unit, answer instanceof Request.Lost && tookUs >= unit.timeoutUs);
-            if (answer instanceof Request.Lost lost && lost.unreached() && inUse.isEmpty()) {
+            free(connection, unit, answer instanceof ModbusRequest.Lost && tookUs >= unit.timeoutUs);
+            if (answer instanceof ModbusRequest.Lost lost && lost.unreached() && inUse.isEmpty()) {
                 failAllThatWait(lost);
             }
             unit.answer(waiting, answer);
@@ -213,8 +213,8 @@ final class Bridge {
     }
 
     private static boolean isMiss(Answer answer) {
-        return answer instanceof Request.Lost
-                || (answer instanceof Request.Declined declined && declined.isFromBridge());
+        return answer instanceof ModbusRequest.Lost
+                || (answer instanceof ModbusRequest.Declined declined && declined.isFromBridge());
     }
 
     private BridgeConnection freeConnection(ModbusSpec spec) {

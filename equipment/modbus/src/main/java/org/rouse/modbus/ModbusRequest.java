@@ -25,7 +25,7 @@ import org.rouse.messages.proto.RegisterSpec.Table;
  *
  * @param reads how many words it reads, which is none for a write
  */
-record Request(ModbusRequestPdu pdu, Table table, int address, int reads) {
+record ModbusRequest(ModbusRequestPdu pdu, Table table, int address, int reads) {
     private static final int HEADER_BYTES = 7;
     private static final int LONGEST_FRAME_BYTES = 260;
     private static final int EXCEPTION = 0x80;
@@ -64,7 +64,7 @@ record Request(ModbusRequestPdu pdu, Table table, int address, int reads) {
     /** Its time ran out before it was sent. */
     record Unsent() implements Answer {}
 
-    static Request read(Table table, int address, int count) {
+    static ModbusRequest read(Table table, int address, int count) {
         ModbusRequestPdu pdu =
                 switch (table) {
                     case COIL -> new ReadCoilsRequest(address, count);
@@ -72,12 +72,12 @@ record Request(ModbusRequestPdu pdu, Table table, int address, int reads) {
                     case INPUT -> new ReadInputRegistersRequest(address, count);
                     default -> new ReadHoldingRegistersRequest(address, count);
                 };
-        return new Request(pdu, table, address, count);
+        return new ModbusRequest(pdu, table, address, count);
     }
 
     /** By function 6, or 5 for a coil. */
-    static Request writeSingle(Table table, int address, int word) {
-        return new Request(
+    static ModbusRequest writeSingle(Table table, int address, int word) {
+        return new ModbusRequest(
                 table == Table.COIL
                         ? new WriteSingleCoilRequest(address, word != 0)
                         : new WriteSingleRegisterRequest(address, word),
@@ -87,10 +87,10 @@ record Request(ModbusRequestPdu pdu, Table table, int address, int reads) {
     }
 
     /** By function 16, or 15 for a coil. */
-    static Request writeMultiple(Table table, int address, List<Integer> words) {
+    static ModbusRequest writeMultiple(Table table, int address, List<Integer> words) {
         ByteBuffer bytes = ByteBuffer.allocate(Short.BYTES * words.size());
         words.forEach(word -> bytes.putShort(word.shortValue()));
-        return new Request(
+        return new ModbusRequest(
                 table == Table.COIL
                         ? new WriteMultipleCoilsRequest(
                                 address, 1, new byte[] {words.get(0).byteValue()})

@@ -17,7 +17,7 @@ import org.rouse.proxy.Port.Urgency;
 import org.rouse.tuples.Value;
 
 /** Units that share a bridge to a serial line. */
-class BridgeTest {
+class BridgeQueueTest {
     private final SerialLine line = new SerialLine();
     private final Map<Integer, Port.Reply> lastReplies = new HashMap<>();
     private final List<Integer> unansweredUnits = new ArrayList<>();
@@ -139,7 +139,7 @@ class BridgeTest {
         assertThat(line.requests).hasSize(1);
     }
 
-    private static final class Deaf implements Network.Listener {
+    private static final class Deaf implements ModbusNetwork.Listener {
         @Override
         public void opened() {}
 

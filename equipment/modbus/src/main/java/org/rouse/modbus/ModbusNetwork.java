@@ -1,7 +1,7 @@
 package org.rouse.modbus;
 
 /** A machine's TCP connections, which carry whole Modbus frames: the MBAP header and the PDU. Callbacks come later, on the gateway's loop. */
-public interface Network {
+public interface ModbusNetwork {
     Connection connect(String host, int port, Listener listener);
 
     /** One connection. */

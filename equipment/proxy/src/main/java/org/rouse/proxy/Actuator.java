@@ -23,8 +23,8 @@ import org.rouse.tuples.Value;
  * @param wanted null until the device has joined, or if nothing commands the point
  * @param stood null if nothing is known of the register, which may then show anything
  */
-record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDoubt, State state) {
-    static final Output UNKNOWN = new Output(null, null, List.of(), new Standing());
+record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDoubt, State state) {
+    static final Actuator UNKNOWN = new Actuator(null, null, List.of(), new Standing());
 
     /** A controller may show a write only after its next scan. */
     private static final long READ_BACK_US = 2_000_000;
@@ -77,12 +77,12 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
     record Seen(Value value, long atUs, long request, Cause cause) {}
 
     /** A commit or the end of a hold has changed the top of the priority array. */
-    Output want(@Nullable Command next) {
+    Actuator want(@Nullable Command next) {
         if (state instanceof Changed changed && (changed.cause != Cause.NOT_KEPT || next == null)) {
-            return new Output(next, stood, inDoubt, state);
+            return new Actuator(next, stood, inDoubt, state);
         }
         boolean isBack = stood != null && next != null && stood.command.tuple == next.tuple && standsAt(next.value);
-        return new Output(
+        return new Actuator(
                 next,
                 stood,
                 inDoubt,
@@ -90,43 +90,43 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
     }
 
     /** After a start or a join, when a value that stands is not written again. */
-    Output resume(Command next) {
+    Actuator resume(Command next) {
         return stood != null && standsAt(next.value)
-                ? new Output(next, new Stood(next, stood.shown), inDoubt, state)
+                ? new Actuator(next, new Stood(next, stood.shown), inDoubt, state)
                 : want(next);
     }
 
     /** After a restart, local control or a hand-back, when whatever the register shows may be written over. */
-    Output takeBack(Point point) {
+    Actuator takeBack(Point point) {
         if (wanted == null) {
             return UNKNOWN;
         }
         // Counting a failure spares the write to a register that still has the value.
         int failures = point.reading() == Reading.DIRECT ? 1 : 0;
-        return new Output(
+        return new Actuator(
                 new Command(wanted.tuple, wanted.value, false),
                 null,
                 List.of(),
                 new Owed(failures, LONG_AGO, null, LONG_AGO));
     }
 
-    Output doubting(Value value) {
+    Actuator doubting(Value value) {
         return inDoubt.contains(value)
                 ? this
                 : withDoubts(Stream.concat(inDoubt.stream(), Stream.of(value)).toList());
     }
 
     /** The value has not reached the register, or has been seen there. */
-    Output cleared(Value value) {
+    Actuator cleared(Value value) {
         return withDoubts(inDoubt.stream().filter(each -> !each.equals(value)).toList());
     }
 
-    Output withDoubts(List<Value> values) {
-        return new Output(wanted, stood, values, state);
+    Actuator withDoubts(List<Value> values) {
+        return new Actuator(wanted, stood, values, state);
     }
 
     /** The write of {@code sent} has ended. Something else may be wanted by now. */
-    Output answered(Point point, Command sent, Port.Reply reply, long nowUs) {
+    Actuator answered(Point point, Command sent, Port.Reply reply, long nowUs) {
         if (!(state instanceof Owed owed)) {
             return this;
         }
@@ -136,7 +136,7 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
         }
         if (reply instanceof Port.Accepted accepted) {
             if (!point.isReadable()) {
-                return new Output(wanted, new Stood(sent, sent.value), List.of(), isCurrent ? new Standing() : state);
+                return new Actuator(wanted, new Stood(sent, sent.value), List.of(), isCurrent ? new Standing() : state);
             }
             boolean isSlow = accepted.stillWorking() || point.reading() == Reading.FEEDBACK;
             long untilUs = nowUs + (isSlow ? SLOW_READ_BACK_US : READ_BACK_US);
@@ -160,23 +160,23 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
     }
 
     /** Equipment that falls silent may have lost a write that it had accepted. */
-    Output silenced() {
+    Actuator silenced() {
         return state instanceof Taken taken ? in(new Owed(1, LONG_AGO, null, taken.untilUs)) : this;
     }
 
-    Output saw(Point point, Seen seen) {
+    Actuator saw(Point point, Seen seen) {
         Value value = seen.value;
         boolean moved = stood != null && !showsWhatStood(point, value);
         if (wanted != null && showsCommand(point, wanted, seen, moved)) {
             boolean isUntried = state instanceof Owed owed && owed.failures == 0 && !moved;
-            return isUntried ? this : new Output(wanted, new Stood(wanted, value), List.of(), new Standing());
+            return isUntried ? this : new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing());
         }
         if (state instanceof Taken taken) {
             return seen.atUs < taken.untilUs ? this : notKept(seen);
         }
         if (stood == null) {
             boolean isBaseline = state instanceof Owed && point.reading() == Reading.DIRECT;
-            return isBaseline ? new Output(wanted, new Stood(Command.of(value), value), inDoubt, state) : this;
+            return isBaseline ? new Actuator(wanted, new Stood(Command.of(value), value), inDoubt, state) : this;
         }
         if (wanted != null && wanted.value.equals(stood.command.value) && !(state instanceof Owed)) {
             boolean drifts = point.reading() == Reading.FEEDBACK && isNotKept();
@@ -188,7 +188,7 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
         if (moved && landed.isEmpty()) {
             return seen.atUs < settlesUs() ? this : changed(seen);
         }
-        return new Output(
+        return new Actuator(
                 wanted,
                 landed.map(written -> new Stood(Command.of(written), value)).orElse(stood),
                 landed.map(this::cleared).orElse(this).inDoubt,
@@ -249,15 +249,15 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
         return state instanceof Taken taken ? taken.untilUs : state instanceof Owed owed ? owed.settlesUs : LONG_AGO;
     }
 
-    private Output notKept(Seen seen) {
-        return new Output(
+    private Actuator notKept(Seen seen) {
+        return new Actuator(
                 wanted,
                 wanted == null ? stood : new Stood(wanted, seen.value),
                 List.of(),
                 new Changed(Cause.NOT_KEPT, seen.value, state instanceof Changed was ? was.request : seen.request));
     }
 
-    private Output changed(Seen seen) {
+    private Actuator changed(Seen seen) {
         if (state instanceof Changed was) {
             boolean isAsFound = was.reading.equals(seen.value) && was.cause != Cause.NOT_KEPT;
             return isAsFound ? this : in(new Changed(Cause.OTHER_WRITER, seen.value, was.request));
@@ -265,7 +265,7 @@ record Output(@Nullable Command wanted, @Nullable Stood stood, List<Value> inDou
         return in(new Changed(seen.cause, seen.value, seen.request));
     }
 
-    private Output in(State next) {
-        return new Output(wanted, stood, inDoubt, next);
+    private Actuator in(State next) {
+        return new Actuator(wanted, stood, inDoubt, next);
     }
 }
