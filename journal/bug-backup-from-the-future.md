@@ -20,7 +20,7 @@ That also holds for good if the backup itself shows that its epoch was ahead of 
 restored within those seconds counted as one from the future, and its epoch went ahead by all the time for which the cluster had ever been switched off: 40 days in the test. A second restore then went below it.
 Now, if the clock has passed the backup's date and its counters are less than an hour ahead of that, the epoch is ahead by just as much as they were.
 
-**What has no fix.** A backup whose date was ahead too is restored before that date, and again after it. The same goes for a backup from before the clocks went wrong, and for one from an earlier release.
+**What the file and the clock cannot mend.** A backup whose date was ahead too is restored before that date, and again after it. The same goes for a backup from before the clocks went wrong, and for one from an earlier release.
 
 A restore into empty coordinators has only the file and the clock to go by. The gateways have been restarted, the file may be a copy, and any device may be away or blank. So take two clusters with one past up to an early
 backup. Then one has its clocks put 40 days ahead, and the other is switched off for 40 days. Each begins an epoch and is backed up, and the two files can be the same.
@@ -34,6 +34,18 @@ No choice meets both. Putting the early backup further ahead only moves the argu
 
 Dating the backup by the client's clock was not built. It does not help if that is ahead too, and a slow client would put a right cluster's epoch ahead for good.
 
-**Tests.** The cases on clocks in `BackupContentsTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
+**The gateways mend it.** That argument holds only if the file and the clock are all that there is. A gateway has been given every cell epoch, term and floor, so it now keeps the highest on disk and reports them.
+The keeper issues a cell's epoch above that. A shard that is paused, or whose devices have yet to join its new epoch, raises its terms and part numbers by an order of its own.
+
+| option | why not |
+|---|---|
+| The gateway syncs before it uses an epoch, and refuses a lower one | A hung disk would then stop the radio, and a refusal leaves the cell unserved where a report mends it. |
+| `resume` passes the highest | A gateway that starts after `resume` is never heard, and `compare` would run on numbers that devices ignore. |
+| Raise the numbers whenever a gateway is ahead | Devices that are ahead of the log are how old disks are found out, and this would hide them. |
+| Pass the gateway's word by a fixed margin | A stolen gateway could restart the leader for ever. Doubling the distance, up to ten years, bounds that at some twenty times. |
+
+If every gateway's disk is lost too, a restore is as it was before.
+
+**Tests.** The cases on clocks in `BackupContentsTest`, and `HighWaterTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
 `rightClocksRepeatNothingThoughTheBackupsTermsHadOutrunThem` guards the fix for right clocks, and `anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff` is case 2.
-`norOnceTheClocksHavePassedABackupsWrongDate` shows the case that is left, as an expected failure.
+`aSecondRestoreGoesOnOnceTheClocksHavePassedABackupsWrongDate` is the case that only the gateways mend.

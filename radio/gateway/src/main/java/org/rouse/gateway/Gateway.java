@@ -4,11 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.cell.Cell;
 import org.rouse.gateway.scheduler.Scheduler;
 import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Directory;
+import org.rouse.gateway.shards.HighWaterMarks;
 import org.rouse.gateway.shards.Session;
 import org.rouse.gateway.textbook.Textbook;
 import org.rouse.messages.proto.GatewayDirectory;
@@ -22,7 +24,7 @@ import org.rouse.wire.GatewayRadio;
 /**
  * Turns shards' prepares and outcomes into wake calls and frames, for its own cell and those that it backs up.
  *
- * <p>It decides nothing and stores nothing, so it may be killed at any time. Every method is called on its loop.
+ * <p>It decides nothing and needs nothing that it stores, so it may be killed at any time. Every method is called on its loop.
  */
 public final class Gateway {
     public static final String MAILBOX = "gateway";
@@ -36,6 +38,7 @@ public final class Gateway {
     private final Map<String, Attached> cells = new TreeMap<>();
     private long droppedMessages;
     private Session.Wired wired = Session.Wired.NONE;
+    private HighWaterMarks marks;
 
     private record Attached(Cell cell, Map<String, Session> sessions) {}
 
@@ -61,6 +64,7 @@ public final class Gateway {
         this.transport = transport;
         this.random = random;
         this.protocol = protocol;
+        marks = HighWaterMarks.inMemory(loop);
         this.directory = new Directory(loop, transport, random, coordinators, this::follow);
     }
 
@@ -80,6 +84,11 @@ public final class Gateway {
     /** Before {@link #start}. */
     public void host(Session.Wired equipment) {
         wired = equipment;
+    }
+
+    /** Gives it a place for its {@link HighWaterMarks}, and what that holds, before {@link #start}. */
+    public void keepMarks(byte[] stored, Consumer<byte[]> disk) {
+        marks = new HighWaterMarks(loop, stored, disk);
     }
 
     public void start() {
@@ -150,7 +159,7 @@ public final class Gateway {
                 attached.sessions()
                         .computeIfAbsent(
                                 shard.getBuilding(),
-                                building -> new Session(building, attached.cell(), wired, loop, transport))
+                                building -> new Session(building, attached.cell(), wired, loop, transport, marks))
                         .setMembers(shard.getMembersList());
             }
         }

@@ -103,4 +103,18 @@ class JoiningTest {
                 .filteredOn(device -> device.incarnation == 2)
                 .hasSizeGreaterThan(50);
     }
+
+    /** The counters alone differ, so no epoch that a lost log gives again can repeat a nonce. */
+    @Test
+    void twoBootsThatAreGivenOneEpochShareNoNonce() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, new Link(1, 0));
+        int first = cell.counters.size();
+        cell.startGateway("backup");
+        cell.clock.advance(SECOND);
+        cell.shard.front.passCellTo("backup");
+        cell.clock.advance(SECOND);
+        cell.runUntil(cell.command(0, 3, 7)::isApplied, 10 * SECOND);
+
+        assertThat(cell.counters).hasSizeGreaterThan(first).doesNotHaveDuplicates();
+    }
 }

@@ -43,6 +43,17 @@ class MixedFirmwareTest {
         assertThat(transaction.committed).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void onlyNewFirmwareIsToldAStagesAgeAndSaysWhenItsPartBegan(Protocol protocol) {
+        TestCell cell = mixed(protocol);
+        cell.shard.timesCommits = true;
+
+        cell.runUntil(cell.command(0, 3, 1)::isApplied, 10 * SECOND);
+
+        assertThat(cell.shard.began).hasSize(2);
+    }
+
     private static TestCell mixed(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 3, new Link(1, 0));
         cell.older.hardwareIds.add(OLDER);

@@ -70,6 +70,8 @@ final class TestCell {
     /** The devices whose firmware speaks the protocol's previous version. */
     final OlderFirmware older = new OlderFirmware(SECRET);
 
+    final List<Long> counters = new ArrayList<>();
+
     int framesSent;
     int callsMade;
 
@@ -232,6 +234,7 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
+                counters.add(frame.counter());
                 sent.add(() -> radio.send(ticket, older.downlink(frame, hardwareIds), hardwareIds));
                 if (unplugged) {
                     return;

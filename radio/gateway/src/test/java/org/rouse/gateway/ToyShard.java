@@ -1,6 +1,7 @@
 package org.rouse.gateway;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
@@ -18,6 +20,7 @@ import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Start;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
@@ -30,6 +33,12 @@ final class ToyShard {
     private static final long LOG_US = 2_000;
 
     int listedVersion = GatewayLink.VERSION;
+
+    /** Whether commits have a start, and the acknowledgements that have said when their parts began, by address. */
+    boolean timesCommits;
+
+    final Map<Integer, Began> began = new HashMap<>();
+
     final ShardFront front;
     final Map<String, Device> devices = new LinkedHashMap<>();
     BiConsumer<Device, Sample> onSample = (device, sample) -> {};
@@ -171,6 +180,9 @@ final class ToyShard {
             case OFFER -> offered(device, item.getOffer());
             case APPLIED -> {
                 Piece piece = device.pieces.remove(item.getApplied());
+                if (item.hasBegan()) {
+                    began.put(item.getDevice(), item.getBegan());
+                }
                 if (piece != null) {
                     piece.appliedUs = loop.nowUs();
                 }
@@ -270,6 +282,9 @@ final class ToyShard {
         if (transaction.committed && piece.writes()) {
             Commit.Builder commit = Commit.newBuilder().setNumber(piece.number).setEffort(transaction.effort);
             piece.ops.stream().filter(op -> op.getVerb() == Verb.PUT).forEach(op -> commit.setValue(op.getValue()));
+            if (timesCommits) {
+                commit.setStart(Start.getDefaultInstance());
+            }
             item.setCommit(commit);
         } else if (!piece.device.pieces.containsKey(piece.number)) {
             item.setRelease(piece.number);

@@ -51,7 +51,7 @@ public final class GatewayShell {
      *
      * @param credentials a folder for each gateway, which also says which cells it serves or backs up
      * @param radios where each cell's radio is
-     * @param data where wired equipment's state is kept; with null, simulated radio devices stand in for it
+     * @param data where each one's highest epochs and its wired equipment's state are kept; with null, simulated radio devices stand in for that equipment
      */
     public record Settings(
             List<Path> credentials,
@@ -78,6 +78,7 @@ public final class GatewayShell {
                 .mapToObj(number -> new GatewayLoop(threads, threads.loop("gateways-" + number)))
                 .toList();
         Executor disk = threads.pool("equipment-disk", 1);
+        Executor marksDisk = threads.pool("epochs-disk", 1);
         for (Path folder : settings.credentials()) {
             // Neighbours share a loop, since their radios are likely to share an address.
             GatewayLoop shared = loops.get(
@@ -99,6 +100,8 @@ public final class GatewayShell {
             }
             if (settings.data() != null) {
                 Path own = Credentials.gatewayFolder(settings.data(), transport.self());
+                MarksFile marks = new MarksFile(own, marksDisk);
+                gateway.keepMarks(marks.read(), marks::write);
                 gateway.host(new EquipmentHost(
                         transport.self(),
                         loop,

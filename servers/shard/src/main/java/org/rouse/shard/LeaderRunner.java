@@ -14,6 +14,7 @@ import org.rouse.platform.Transport;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.TookOver;
 import org.slf4j.Logger;
@@ -78,11 +79,22 @@ final class LeaderRunner {
         return leading != null && leading.isServing();
     }
 
-    void open(Supplier<ShardLeader> elected, TookOver.Builder tookOver, Consumer<Mishap> onMishap) {
+    void open(
+            Supplier<ShardLeader> elected,
+            TookOver.Builder tookOver,
+            Consumer<Mishap> onMishap,
+            BiConsumer<ShardLeader, Overhaul> onOverhaul) {
         in.execute(() -> {
             ShardLeader opened = elected.get();
             leader = opened;
-            opened.takeOver(tookOver, mishap -> handBack(() -> onMishap.accept(mishap)));
+            opened.takeOver(
+                    tookOver,
+                    mishap -> handBack(() -> onMishap.accept(mishap)),
+                    order -> loop.execute(() -> {
+                        if (opened.equals(leader)) {
+                            onOverhaul.accept(opened, order);
+                        }
+                    }));
         });
     }
 

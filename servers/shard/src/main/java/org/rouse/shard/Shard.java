@@ -249,7 +249,8 @@ public final class Shard implements Replica.Machine {
                         mishap = ending;
                         logMishap(term);
                     }
-                });
+                },
+                (leader, order) -> overhaul(leader, ShardRequest.getDefaultInstance(), order));
         if (!unreported.isEmpty()) {
             runner.tell(leader -> leader.reportInherited(unreported));
         }

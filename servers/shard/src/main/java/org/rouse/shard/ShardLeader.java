@@ -96,6 +96,7 @@ final class ShardLeader {
     private final Handovers handovers;
     private final Release release;
     private final Replies replies = new Replies();
+    private Consumer<Overhaul> onOverhaul = order -> {};
     private volatile boolean serving;
 
     ShardLeader(
@@ -153,7 +154,8 @@ final class ShardLeader {
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
-    void takeOver(TookOver.Builder tookOver, Consumer<Mishap> onMishap) {
+    void takeOver(TookOver.Builder tookOver, Consumer<Mishap> onMishap, Consumer<Overhaul> overhauls) {
+        onOverhaul = overhauls;
         tenure.agenda().onError((suspects, error) -> {
             serving = false;
             onMishap.accept(containment.leaderFailed(suspects, error));
@@ -230,8 +232,18 @@ final class ShardLeader {
 
     void fromGateway(String gateway, FromGateway message) {
         tenure.agenda()
-                .run(() -> deferrable(
-                        "the hearing of the cell " + message.getCell(), () -> cells.receive(gateway, message, leases)));
+                .run(() -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message)));
+    }
+
+    private void hear(String gateway, FromGateway message) {
+        Overhaul order = message.hasHighWater() && serving && cells.isGatewayOf(message.getCell(), gateway)
+                ? mender.orderToPass(message.getCell(), message.getHighWater())
+                : null;
+        if (order == null) {
+            cells.receive(gateway, message, leases);
+        } else {
+            onOverhaul.accept(order);
+        }
     }
 
     void fromNode(String node, PeerBatch batch) {

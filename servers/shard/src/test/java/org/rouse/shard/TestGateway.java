@@ -16,6 +16,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.HighWater;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
@@ -54,6 +55,7 @@ final class TestGateway {
     int strain;
     int rosters;
     int rostersToLose;
+    HighWater highWater = HighWater.getDefaultInstance();
 
     private final TestCampus campus;
     private final BuildingPlan plan;
@@ -186,6 +188,7 @@ final class TestGateway {
                 .setRelease("a test")
                 .setNewestVersion(newestVersion)
                 .setStrain(strain)
+                .setHighWater(highWater)
                 .setSession(session)
                 .setUnknownSession(unknownSession)
                 .setBatch(++batch)

@@ -28,6 +28,7 @@ final class GatewayMachine extends SimulatedNode {
     private final List<SimulatedCell.Port> ports = new ArrayList<>();
 
     private final Set<String> deadRadios = new HashSet<>();
+    private byte[] marks = {};
 
     GatewayMachine(
             String name,
@@ -45,6 +46,7 @@ final class GatewayMachine extends SimulatedNode {
     @Override
     void boot(SimulatedProcess process, Transport transport) {
         Gateway gateway = program.apply(process, transport);
+        gateway.keepMarks(marks, written -> marks = written);
         for (SimulatedCell cell : cells) {
             SimulatedCell.Port port = cell.attach();
             ports.add(port);

@@ -16,7 +16,6 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
@@ -247,14 +246,28 @@ class BackupContentsTest {
     }
 
     @Test
-    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the second restore")
-    void norOnceTheClocksHavePassedABackupsWrongDate() {
+    void aSecondRestoreGoesOnOnceTheClocksHavePassedABackupsWrongDate() {
         shop.stepClocks(Duration.ofDays(40));
         beginAnEpoch();
         byte[] backup = shop.backUp();
         shop.stepClocks(Duration.ofDays(-10));
 
         assertASecondRestoreGoesOn(backup, Duration.ofDays(11));
+    }
+
+    @Test
+    void aBackupFromBeforeTheClocksWentWrongPassesTheEpochThatTheyBegan() {
+        byte[] early = shop.backUp();
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        shop.assertServes();
+        long term = termOfACommit();
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(Duration.ofDays(-40));
+
+        assertServesAfterRestoring(early);
+
+        assertThat(termOfACommit()).isGreaterThan(term);
     }
 
     @Test

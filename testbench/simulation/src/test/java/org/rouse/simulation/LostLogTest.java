@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +61,19 @@ class LostLogTest {
         shop.wipe("b1/fan");
 
         assertThat(shop.alarms("b1")).contains("halted");
+        mend(shop);
+        assertThat(shop.downlinkNonces()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aNewClusterOnASlowClockIsStillHeardByTheOldDevices() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit(THREE.formatted(1));
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(Duration.ofDays(-1));
+
+        shop.apply(shop.files());
+
         mend(shop);
         assertThat(shop.downlinkNonces()).doesNotHaveDuplicates();
     }

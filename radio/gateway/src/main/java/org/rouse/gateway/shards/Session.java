@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
@@ -88,6 +89,7 @@ public final class Session {
     private final Wired wired;
     private final Loop loop;
     private final Transport transport;
+    private final HighWaterMarks marks;
     private final List<GatewayItem> outgoing = new ArrayList<>();
     private final Gathering gathering = new Gathering();
     private final Turnstile turnstile;
@@ -97,6 +99,7 @@ public final class Session {
     private List<String> members = List.of();
     private @Nullable String leader;
     private long term;
+    private long highestFloor;
     private long id;
     private long unknownId;
     private long batchesSent;
@@ -106,7 +109,8 @@ public final class Session {
     private boolean serving;
     private boolean ended;
 
-    public Session(String building, Served cell, Wired wired, Loop loop, Transport transport) {
+    public Session(String building, Served cell, Wired wired, Loop loop, Transport transport, HighWaterMarks marks) {
+        this.marks = marks;
         this.wired = wired;
         this.building = building;
         this.mailbox = "cells/" + building;
@@ -203,6 +207,9 @@ public final class Session {
         outgoing.clear();
         gathering.clear();
         turnstile.reset(roster.getUrgentList());
+        highestFloor =
+                roster.getMembersList().stream().mapToLong(Member::getFloor).reduce(0, Math::max);
+        marks.raise(cell.name(), building, roster.getEpoch(), term, highestFloor);
         serving = true;
         cell.opened(this, wired.opened(this, roster));
     }
@@ -216,6 +223,7 @@ public final class Session {
         leaderClock.heard(batch.getStampUs(), loop.nowUs());
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(gathering::note);
+            batch.getItemsList().forEach(this::noteFloor);
             turnstile.setGap(batch.getReportGapMs() * 1_000L);
             batch.getItemsList().forEach(turnstile::note);
             List<ShardItem> items =
@@ -225,6 +233,13 @@ public final class Session {
         } else {
             unknownId = id;
             reopen();
+        }
+    }
+
+    private void noteFloor(ShardItem item) {
+        if (item.getFloor() > highestFloor) {
+            highestFloor = item.getFloor();
+            marks.raise(cell.name(), building, 0, term, highestFloor);
         }
     }
 
@@ -312,6 +327,7 @@ public final class Session {
                 .setStrain(cell.strain())
                 .setRadioLost(cell.hasLostRadio(transport.self()))
                 .setNewestVersion(Release.NEWEST_VERSION)
+                .setHighWater(marks.of(cell.name(), building))
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
             message.setRelease(Release.CURRENT.name());

@@ -120,6 +120,11 @@ public final class Cells {
         }
     }
 
+    public boolean isGatewayOf(String name, String gateway) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.gateways().contains(gateway);
+    }
+
     /** It is dropped if there is no session. */
     public void send(DeviceSpec device, ShardItem.Builder item) {
         CellSession cell = cells.get(device.getCell());

@@ -51,6 +51,9 @@ final class Serving {
     private long holderHandicap;
     private int highestEpoch;
     private long highestHeardUs;
+
+    /** The highest epoch that either gateway has had, perhaps from a lost cluster. Devices ignore a lower one. */
+    private int everGiven;
     /** A connection that closed before this leader heard its gateway may be old news. */
     private String lastHeardHolder = "";
 
@@ -68,6 +71,9 @@ final class Serving {
     boolean hear(CellSpec cell, String gateway, FromGateway message) {
         if (!keeps(cell)) {
             return follows(message.getEpoch());
+        }
+        if (Epoch.isCredible(message.getHighWater().getEpoch(), tenure.loop().wallUs())) {
+            everGiven = Math.max(everGiven, message.getHighWater().getEpoch());
         }
         Served served = tenure.state().served(cell.getGateway());
         String holder =
@@ -90,7 +96,7 @@ final class Serving {
         if (served == null
                 || !served.getGateway().equals(gateway)
                 || served.getBoot() != message.getBoot()
-                || served.getEpoch() < leastEpoch) {
+                || served.getEpoch() < Math.max(leastEpoch, everGiven)) {
             tenure.log()
                     .record(Fact.newBuilder()
                             .setServed(Served.newBuilder()
@@ -104,7 +110,8 @@ final class Serving {
                                                     ? served.getSinceWallUs()
                                                     : tenure.loop().wallUs())
                                     .setEpoch(Math.max(
-                                            leastEpoch, served == null ? firstEpoch() : served.getEpoch() + 1))));
+                                            Math.max(leastEpoch, everGiven + 1),
+                                            served == null ? firstEpoch() : served.getEpoch() + 1))));
         }
         return true;
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.HighWater;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
@@ -20,6 +21,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Epoch;
 
 /**
  * A leader's part in backups and new epochs. It stands between the cells and the rest of the leader.
@@ -74,6 +76,26 @@ public final class Mender implements Cells.Listener {
             toJoin.removeIf(device -> !tenure.state().device(device.getName()).mustJoin());
             toJoin.forEach(this::seek);
         }
+    }
+
+    /**
+     * A restore has only its file and its clock, and the cluster that an earlier restore made may have been further ahead. This gives the
+     * order that passes what a gateway has been given, or null. Its word counts only until its cell's devices have joined the new epoch.
+     */
+    public @Nullable Overhaul orderToPass(String cell, HighWater used) {
+        Epoch epoch = tenure.state().epoch();
+        if (epoch.number() == 0 || (pause == null && toJoin.isEmpty()) || tenure.clusterVersion() < 4) {
+            return null;
+        }
+        List<DeviceState> devices =
+                tenure.plan().namesIn(cell).stream().map(tenure.state()::device).toList();
+        boolean isBehind = used.getTerm() > tenure.term()
+                || devices.stream().allMatch(device -> device.nextNumber() < used.getNumber());
+        int above =
+                epoch.wellAbove(used.getTerm(), used.getNumber(), tenure.loop().wallUs());
+        return isBehind && above > 0 && devices.stream().anyMatch(device -> pause != null || device.mustJoin())
+                ? Overhaul.passing(above)
+                : null;
     }
 
     /** Answers the orders that are no {@link Overhaul}. */

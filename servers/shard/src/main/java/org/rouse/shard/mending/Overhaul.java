@@ -19,7 +19,7 @@ import org.rouse.shard.state.Epoch;
 import org.rouse.shard.state.ShardState;
 
 /**
- * An order that changes the ground under a leader: a pause, a load or a resume. The leader stops, this is logged after all
+ * An order that changes the ground under a leader: a pause, a load, a resume or a rise of its counters. The leader stops, this is logged after all
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
 public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce) {
@@ -39,6 +39,11 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
         return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {});
     }
 
+    /** For a shard whose epoch has turned out to be below what a lost cluster has used. */
+    static Overhaul passing(int epoch) {
+        return new Overhaul(Mend.newBuilder().setPass(epoch).setBy("a gateway").build(), unheard -> {});
+    }
+
     /** For a shard that has had no site, and so has no device to compare. */
     public static Overhaul firstEpoch(Consumer<ShardReply> reply) {
         return new Overhaul(
@@ -47,7 +52,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
 
     /** The answer, if there is nothing to log. */
     public @Nullable ShardReply refusal(String building, ShardState state, long wallUs) {
-        return resumesAtOnce ? null : refusal(order, building, state, wallUs);
+        return resumesAtOnce || order.hasPass() ? null : refusal(order, building, state, wallUs);
     }
 
     static @Nullable ShardReply refusal(Mend order, String building, ShardState state, long wallUs) {
@@ -116,6 +121,14 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     }
 
     private Action action(String building, long wallUs) {
+        if (order.hasPass()) {
+            return ActionLog.action(
+                    wallUs,
+                    order.getBy(),
+                    "pass",
+                    building,
+                    "a lost cluster had used higher numbers; these start from epoch " + order.getPass());
+        }
         return order.hasPause()
                 ? ActionLog.action(
                         wallUs,

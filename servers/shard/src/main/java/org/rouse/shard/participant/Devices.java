@@ -452,7 +452,7 @@ public final class Devices implements Cells.Listener {
             if (part.hasTimed()) {
                 timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
             }
-            if (part.hasTimed() && ack.getBegan().getDropped()) {
+            if ((part.hasTimed() || device.hasModbus()) && ack.getBegan().getDropped()) {
                 drop(device.getName(), part, TimedParts.whyDropped(part.getTimed(), ack.getBegan()), true);
             } else {
                 tenure.log()

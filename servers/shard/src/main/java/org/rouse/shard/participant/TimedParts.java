@@ -65,7 +65,7 @@ public final class TimedParts {
     static String whyDropped(TimedPart part, Began began) {
         return part.getTiming().getCrossedOutage() && began.getInexact()
                 ? "the coordinators were without power, so a timed hold of it counted as over, and moved nothing"
-                : "a timed hold of it was over when it arrived, and moved nothing";
+                : "a timed hold of it was over before its output had taken it";
     }
 
     /** Whether the part has nothing left to do, and its firmware would carry it out all the same. */

@@ -28,6 +28,11 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     /** Leaves room for a cell's epochs to go on growing. */
     private static final long LATEST = Integer.MAX_VALUE - (1 << 26);
 
+    private static final long MOST_AHEAD_S = 10 * 366 * 86_400L;
+
+    /** A gateway writes part numbers down once a minute. */
+    private static final long LEAST_MARGIN_S = 120;
+
     /** The epoch of this time, or zero if a clock that shows it must be wrong. */
     public static int at(long wallUs) {
         long seconds = wallUs / 1_000_000 - ORIGIN_WALL_S;
@@ -37,6 +42,23 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     /** An epoch whose floors are above this term and this part number. */
     static int above(long term, long partNumber) {
         return (int) Math.min(LATEST, Math.max((term + 1) * SECONDS_A_TERM, partNumber / PARTS_A_SECOND + 1));
+    }
+
+    /** Whether a gateway's word that this epoch has been used is believed. A stolen one must not use them all up. */
+    public static boolean isCredible(int epoch, long wallUs) {
+        return epoch >= 0 && epoch < Math.min(LATEST, at(wallUs) + MOST_AHEAD_S);
+    }
+
+    /**
+     * An epoch whose floors are well above this term and this part number, or zero if they are not credible. It is twice as far beyond this
+     * one as they are, so a gateway that lies can have it raised only some twenty times.
+     */
+    public int wellAbove(long term, long partNumber, long wallUs) {
+        if (term < 0 || term > LATEST || partNumber < 0 || !isCredible(above(term, partNumber), wallUs)) {
+            return 0;
+        }
+        long used = above(term, partNumber);
+        return (int) Math.min(LATEST, used + Math.max(LEAST_MARGIN_S, Math.min(used - number, MOST_AHEAD_S)));
     }
 
     /** Of a restore that has begun and not ended. */

@@ -26,6 +26,10 @@ final class MendingFacts {
             load(state, mending.getOrder().getLoadPage());
             return;
         }
+        if (mending.getOrder().hasPass()) {
+            pass(state, new Epoch(mending.getOrder().getPass(), 0, null), mending.getLogTerm());
+            return;
+        }
         if (mending.getOrder().hasOweLoad()) {
             state.epoch = state.epoch.withLoadOwed(mending.getOrder().getOweLoad());
             if (mending.getEmptiesClock()) {
@@ -82,9 +86,23 @@ final class MendingFacts {
                 state.conditions.startAbove(epoch.number());
             }
         }
-        // The leader starts afresh after each order, and must not give out its ids again.
-        long termOffset = Math.max(epoch.termOffset() + 1, epoch.leastTerm() - mending.getLogTerm());
-        state.epoch = new Epoch(epoch.number(), termOffset, epoch.pause());
+        state.epoch = inANewTerm(epoch, epoch, mending.getLogTerm());
+    }
+
+    /** The leader starts afresh after each order, and must not give out its ids again. */
+    private static Epoch inANewTerm(Epoch epoch, Epoch floors, long logTerm) {
+        return new Epoch(epoch.number(), Math.max(epoch.termOffset() + 1, floors.leastTerm() - logTerm), epoch.pause());
+    }
+
+    /** A device that goes on in its incarnation keeps its numbers, since they are how a log that has lost its end is found out. */
+    private static void pass(ShardState state, Epoch floors, long logTerm) {
+        for (DeviceState device : state.devices.values()) {
+            if (state.epoch.pause() != null || device.mustJoin) {
+                device.nextNumber = Math.max(device.nextNumber, floors.leastPartNumber());
+            }
+        }
+        state.alarms.startAbove(floors.number());
+        state.epoch = inANewTerm(state.epoch, floors, logTerm);
     }
 
     /** Moves the device's incarnation past the one that it has, so that it counts for nothing until it joins again. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.rouse.gateway.shards.HighWaterMarks;
 import org.rouse.gateway.shards.Session;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
@@ -61,7 +62,7 @@ final class IdealCell implements Session.Served, Transport {
         this.loop = loop;
         this.random = random;
         this.shard = shard;
-        session = new Session(building, this, Session.Wired.NONE, loop, this);
+        session = new Session(building, this, Session.Wired.NONE, loop, this, HighWaterMarks.inMemory(loop));
         answer(() -> session.setMembers(List.of(LoneShard.NODE)));
     }
 

@@ -54,7 +54,7 @@ class HeldTogetherTest {
         assertThat(played.moves(pump)).isEmpty();
         assertThat(played.moves("a/lamp")).isEmpty();
         assertThat(parts.join()).contains("a/valve APPLIED", pump + " DROPPED");
-        assertThat(alarms(played)).singleElement().asString().contains(pump, "was over when it arrived");
+        assertThat(alarms(played)).singleElement().asString().contains(pump, "was over before its output had taken it");
     }
 
     @ParameterizedTest

@@ -50,7 +50,8 @@ public final class GatewayCommand implements Callable<Integer> {
             names = "--data",
             paramLabel = "DIR",
             defaultValue = "data",
-            description = "Where it keeps the state of its Modbus equipment, if it has any (./${DEFAULT-VALUE}).")
+            description =
+                    "Where it keeps its highest epochs, and the state of any wired equipment (./${DEFAULT-VALUE}).")
     private Path data;
 
     @Mixin

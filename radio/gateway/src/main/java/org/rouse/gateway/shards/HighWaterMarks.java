@@ -1,0 +1,82 @@
+package org.rouse.gateway.shards;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.rouse.messages.proto.HighWater;
+import org.rouse.messages.proto.HighWaters;
+import org.rouse.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The highest epoch, term and part number that this gateway has been given. A cluster that starts from a backup, or from nothing, has only
+ * its clock to tell it what a lost one has used, and that may have been ahead. So a gateway tells it.
+ *
+ * <p>Nothing waits for the disk, and a gateway that has lost the marks serves as well as ever. A shard passes them by a margin, which covers
+ * the part numbers that had yet to be written.
+ */
+public final class HighWaterMarks {
+    private static final Logger LOG = LoggerFactory.getLogger(HighWaterMarks.class);
+    private static final long NUMBERS_EVERY_US = 60_000_000;
+
+    private final Loop loop;
+    private final Consumer<byte[]> disk;
+    private final Map<String, HighWater> bySession = new TreeMap<>();
+    private long writtenUs;
+
+    /** @param stored what {@code disk} was last given, or no bytes */
+    public HighWaterMarks(Loop loop, byte[] stored, Consumer<byte[]> disk) {
+        this.loop = loop;
+        this.disk = disk;
+        writtenUs = loop.nowUs();
+        try {
+            bySession.putAll(HighWaters.parseFrom(stored).getBySessionMap());
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("The file with this gateway's highest epochs is damaged, and is begun afresh");
+        }
+    }
+
+    /** For a gateway with no disk. */
+    public static HighWaterMarks inMemory(Loop loop) {
+        return new HighWaterMarks(loop, new byte[0], unkept -> {});
+    }
+
+    /** Its epoch is the cell's, whichever building issued it. */
+    HighWater of(String cell, String building) {
+        int epoch = bySession.entrySet().stream()
+                .filter(mark -> mark.getKey().startsWith(key(cell, "")))
+                .mapToInt(mark -> mark.getValue().getEpoch())
+                .reduce(0, Math::max);
+        return own(cell, building).toBuilder().setEpoch(epoch).build();
+    }
+
+    void raise(String cell, String building, int epoch, long term, long number) {
+        HighWater was = own(cell, building);
+        boolean isRare = epoch > was.getEpoch() || term > was.getTerm();
+        if (!isRare && number <= was.getNumber()) {
+            return;
+        }
+        bySession.put(
+                key(cell, building),
+                HighWater.newBuilder()
+                        .setEpoch(Math.max(epoch, was.getEpoch()))
+                        .setTerm(Math.max(term, was.getTerm()))
+                        .setNumber(Math.max(number, was.getNumber()))
+                        .build());
+        if (isRare || loop.nowUs() - writtenUs >= NUMBERS_EVERY_US) {
+            writtenUs = loop.nowUs();
+            disk.accept(
+                    HighWaters.newBuilder().putAllBySession(bySession).build().toByteArray());
+        }
+    }
+
+    private HighWater own(String cell, String building) {
+        return bySession.getOrDefault(key(cell, building), HighWater.getDefaultInstance());
+    }
+
+    private static String key(String cell, String building) {
+        return cell + " " + building;
+    }
+}
