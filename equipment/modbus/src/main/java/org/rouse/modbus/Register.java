@@ -110,7 +110,7 @@ record Register(
 
     /** The same for a value that has been read. */
     boolean shows(Value shown, Value value) {
-        return Stream.of(encode(value), encode(value, 0))
+        return shown.equals(value) || Stream.of(encode(value), encode(value, 0))
                 .map(this::decode)
                 .anyMatch(written -> shown.equals(written)
                         || (written instanceof Value.Decimal number && shown.isWithin(slack(number.number()), number)));

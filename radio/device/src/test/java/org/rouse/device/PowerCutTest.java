@@ -45,7 +45,7 @@ class PowerCutTest {
         Rig uncut = Rig.joined();
         runParts(uncut);
         assertThat(uncut.board.writeSizes.stream().mapToInt(bytes -> bytes).sum())
-                .isGreaterThan(FlashLayout.RING_BYTES);
+                .isGreaterThan(new FlashLayout(1).ringBytes());
         List<String> expected = uncut.board.log.lines;
         assertThat(uncut.board.log.starting("act")).hasSize(PARTS);
         for (int write = 0; write < uncut.board.writeSizes.size(); write++) {
@@ -122,7 +122,7 @@ class PowerCutTest {
             assertThat(rig.bag()).contains("position=" + rig.board.outputs.get(DAMPER));
         }
         assertThat(rig.board.writeSizes.stream().mapToInt(bytes -> bytes).sum())
-                .isGreaterThan(2 * FlashLayout.RING_BYTES);
+                .isGreaterThan(2 * new FlashLayout(1).ringBytes());
     }
 
     @Property(tries = 40, seed = "1")

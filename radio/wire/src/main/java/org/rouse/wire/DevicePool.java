@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
 /** What every device has room for, and what things take of it. A shard promises no part that would not fit. */
@@ -21,6 +22,11 @@ public final class DevicePool {
     private static final int TERMS_BYTES = 12;
 
     private DevicePool() {}
+
+    /** How many boards' room a device has. Only wired equipment has more points than one board, and its gateway lends it the room. */
+    public static int boards(int points) {
+        return Math.max(1, (points + Nameplate.BOARD_POINTS - 1) / Nameplate.BOARD_POINTS);
+    }
 
     public static int tupleBytes(Value value) {
         return TUPLE_BYTES + ValueCodec.sizeOf(value);

@@ -115,9 +115,10 @@ final class Explanations {
 
     void handBack(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            String device = RequestFields.ofBody(body, List.of("device")).text("device");
+            RequestFields fields = RequestFields.ofBody(body, List.of("device", "old_gateway_is_off"));
+            String device = fields.text("device");
             ShardRequest request = ShardRequest.newBuilder()
-                    .setHandBack(HandBack.newBuilder().setDevice(device).setBy(token.name()))
+                    .setHandBack(HandBack.newBuilder().setDevice(device).setOldGatewayIsOff(fields.truth("old_gateway_is_off")).setBy(token.name()))
                     .build();
             coordinator.request(Names.building(device), request, call.resume(reply -> {
                 if (!reply.hasExplanation()) {

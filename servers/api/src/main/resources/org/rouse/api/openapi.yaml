@@ -286,7 +286,12 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [device], properties: {device: {type: string}}}
+            schema:
+              type: object
+              required: [device]
+              properties:
+                device: {type: string}
+                old_gateway_is_off: {type: boolean, description: Vouches that the gateway which it was moved from no longer runs.}
       responses:
         "200":
           description: If it was overridden, its gateway has been sent the order, once. Its health shows whether the override ended.

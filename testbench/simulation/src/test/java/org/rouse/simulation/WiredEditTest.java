@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.Consent;
 import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardItem;
@@ -26,6 +30,8 @@ import org.rouse.site.SiteFiles;
 
 /** Edits of a fan on Modbus that has yet to take a committed write. A damper on the radio is to open after it. */
 class WiredEditTest {
+    private static final String STOP = "hold b1/fan (\"speed\", 0)";
+
     private final FakeDrive drive = new FakeDrive();
     private final OperatedCampus site = new OperatedCampus(
             files("b1/gw", 100), Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
@@ -176,19 +182,59 @@ class WiredEditTest {
         assertThat(drive.holding(1)).isEqualTo(80);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 120})
+    void aPointTakesNoCommandUntilAGatewayThatIsCutOffHasEndedItsHold(int seconds) {
+        moveAwayFromACutOffGatewayUnderAHold(seconds);
+        site.campus.fault(Target.COORDINATOR, requireNonNull(site.campus.leaderOf("b1")), Action.KILL, true);
+        site.pass(10);
+
+        Decision refused = site.submit("b1", Urgency.SAFETY, STOP).getDecision();
+        assertThat(refused.getOutcome()).isEqualTo(Outcome.ABORTED);
+        assertThat(refused.getDetail()).contains("former gateway b1/gw may end a hold on speed", "--old-gateway-is-off");
+
+        site.pass(seconds);
+        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+        site.pass(120);
+        assertThat(drive.holding(1)).as("the last commit").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPointTakesCommandsOnceItsOldGatewayIsHeardOrSaidToBeOff(boolean isHeard) {
+        moveAwayFromACutOffGatewayUnderAHold(600);
+        if (isHeard) {
+            site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, false);
+            site.pass(65);
+        } else {
+            site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+            site.ask("b1", ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice("b1/fan").setOldGatewayIsOff(true)));
+        }
+
+        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+        site.pass(600);
+        assertThat(drive.holding(1)).as("the last commit").isZero();
+    }
+
     @Test
-    @KnownBug(name = "old-gateway-writes-after-a-forced-move", failsWith = "the last commit")
-    void aGatewayThatIsCutOffEndsNoHoldOfEquipmentThatHasBeenTakenFromIt() {
+    void aChangeAfterAForcedMoveIsReportedAsPerhapsTheOldGateways() {
+        moveAwayFromACutOffGatewayUnderAHold(600);
+        drive.registers.put("HOLDING 1", 33);
+        site.pass(5);
+
+        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
+                .filteredOn(alarm -> alarm.getKind().equals("override"))
+                .singleElement()
+                .matches(alarm -> alarm.getText().contains("former gateway b1/gw may have written to it late"));
+    }
+
+    private void moveAwayFromACutOffGatewayUnderAHold(int seconds) {
         drive.refusesWrites = false;
         site.pass(30);
-        site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 2m");
+        site.submit("b1", Urgency.NORMAL, STOP + " for " + seconds + "s");
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
-        site.pass(30);
-        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0)");
-        site.pass(120);
-
-        assertThat(drive.holding(1)).as("the last commit").isZero();
+        site.pass(20);
     }
 
     private static SiteFiles withHardwareId(SiteFiles site) {

@@ -216,8 +216,8 @@ public final class RouseClient {
     }
 
     /** Has overridden wired equipment written what is commanded. False if it was not overridden. Its health shows whether that worked. */
-    public boolean handBack(String device) {
-        return change("POST", "/v1/devices/hand-back", Map.of("device", device), HandedBack.class)
+    public boolean handBack(String device, boolean oldGatewayIsOff) {
+        return change("POST", "/v1/devices/hand-back", Map.of("device", device, "old_gateway_is_off", oldGatewayIsOff), HandedBack.class)
                 .wasOverridden();
     }
 

@@ -3,6 +3,7 @@ package org.rouse.rules;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import org.rouse.tuples.Nameplate;
 
 /** The most that a rule or a client's transaction may ask for. A stored rule must stay readable: never lower one. */
 public final class Limits {
@@ -33,8 +34,10 @@ public final class Limits {
     public static final int KEY_CHARS = 200;
     /** A string on a device, in UTF-8. */
     public static final int DEVICE_STRING_BYTES = 48;
-    /** Points of one device. */
-    public static final int DEVICE_POINTS = 32;
+    /** Points of one radio device. */
+    public static final int DEVICE_POINTS = Nameplate.BOARD_POINTS;
+    /** Points of one piece of wired equipment. */
+    public static final int WIRED_POINTS = 2_000;
     /** Lines of one transaction that name the same device. */
     public static final int DEVICE_LINES = 16;
 

@@ -196,7 +196,7 @@ final class Inventory {
         if (wired ? modbus.pointsOf(device.name()).containsKey(point.name()) : device.point(point.name()) != null) {
             throw new BadCell(device.name() + " already has a point " + Names.quoted(point.name()));
         }
-        int most = Limits.DEVICE_POINTS;
+        int most = wired ? Limits.WIRED_POINTS : Limits.DEVICE_POINTS;
         if ((wired ? modbus.pointsOf(device.name()).size() : device.points().size()) == most) {
             withUnreadPoints.add(device.name());
             throw new BadCell(device.name() + " has more than " + most + " points");

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,6 +151,17 @@ class ModbusColumnsTest {
         assertThat(SiteLoader.load(files(deviceColumns, deviceCells, pointColumns, pointCells))
                         .warnings())
                 .isEmpty();
+    }
+
+    @Test
+    void wiredEquipmentHasAtMostTwoThousandPoints() {
+        String rows = IntStream.range(1, 2_000)
+                .mapToObj(index -> "p" + index + ",sensor,number,,input " + index + ",,,")
+                .collect(Collectors.joining("\nh/fan,"));
+
+        assertThat(requireNonNull(load("drive", rows).device("h/fan")).points()).hasSize(2_000);
+        assertThatThrownBy(() -> load("drive", rows + "\nh/fan,more,sensor,number,,input 0,,,"))
+                .hasMessageContaining("more than 2000 points");
     }
 
     private static Site bridge(String firstConnections, String secondConnections) {

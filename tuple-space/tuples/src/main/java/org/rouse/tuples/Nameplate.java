@@ -31,6 +31,9 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, firmware speaks version 4, and so can count a hold from its stage's start. */
     public static final int SPEAKS_PROTOCOL_4 = 3;
 
+    /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
+    public static final int BOARD_POINTS = 32;
+
     private static final int SETTINGS_BITS = 16;
     private static final int SETTINGS_MASK = (1 << SETTINGS_BITS) - 1;
 
@@ -108,7 +111,7 @@ public record Nameplate(int points, int settings, BigInteger order) {
     }
 
     private static BigInteger permutations(int count) {
-        return IntStream.rangeClosed(1, count)
+        return IntStream.rangeClosed(1, Math.min(count, BOARD_POINTS))
                 .mapToObj(BigInteger::valueOf)
                 .reduce(BigInteger.ONE, BigInteger::multiply);
     }
@@ -117,7 +120,7 @@ public record Nameplate(int points, int settings, BigInteger order) {
     public int[] placesIn(List<String> names) {
         List<String> unused = new ArrayList<>(names.stream().sorted().toList());
         int[] places = new int[names.size()];
-        BigInteger rest = order;
+        BigInteger rest = order.mod(permutations(places.length));
         for (int index = 0; index < places.length; index++) {
             BigInteger[] split = rest.divideAndRemainder(BigInteger.valueOf(unused.size()));
             places[index] = names.indexOf(unused.remove(split[1].intValue()));

@@ -16,7 +16,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.rouse.device.Board;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.EquipmentStore;
@@ -38,16 +37,16 @@ final class EquipmentFiles implements EquipmentStore {
     }
 
     /** Call it on the disk's thread, so that it reads what earlier stores wrote. */
-    EquipmentFiles(Path folder, String stem, Executor disk, Loop loop, Consumer<String> fatal) throws IOException {
+    EquipmentFiles(Path folder, String stem, int flashBytes, Executor disk, Loop loop, Consumer<String> fatal) throws IOException {
         this.flashFile = folder.resolve(stem + ".flash");
         this.outputsFile = folder.resolve(stem + ".outputs");
         this.disk = disk;
         this.loop = loop;
         this.fatal = fatal;
         if (!Files.exists(flashFile)) {
-            replace(flashFile, new byte[Board.FLASH_BYTES]);
+            replace(flashFile, new byte[flashBytes]);
         }
-        flash = Arrays.copyOf(Files.readAllBytes(flashFile), Board.FLASH_BYTES);
+        flash = Arrays.copyOf(Files.readAllBytes(flashFile), flashBytes);
         outputs = Files.exists(outputsFile)
                 ? WrittenOutputs.parseFrom(Files.readAllBytes(outputsFile))
                 : WrittenOutputs.getDefaultInstance();

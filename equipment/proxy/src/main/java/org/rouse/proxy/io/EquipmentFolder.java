@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.device.flash.FlashLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.EquipmentDisk;
@@ -78,13 +79,14 @@ public final class EquipmentFolder implements EquipmentDisk {
         Opening last = openings.get(device.getAddress());
         if (last == null || last.layout != layout || last.files.isCompletedExceptionally()) {
             last = new Opening(
-                    layout, CompletableFuture.supplyAsync(() -> openFiles(device.getAddress() + "-", layout), disk));
+                    layout, CompletableFuture.supplyAsync(() -> openFiles(device, layout), disk));
             openings.put(device.getAddress(), last);
         }
         return last.files;
     }
 
-    private EquipmentStore openFiles(String prefix, long layout) {
+    private EquipmentStore openFiles(DeviceSpec device, long layout) {
+        String prefix = device.getAddress() + "-";
         String stem = prefix + "%016x".formatted(layout);
         try {
             lockFolder();
@@ -96,7 +98,7 @@ public final class EquipmentFolder implements EquipmentDisk {
                     }
                 }
             }
-            return new EquipmentFiles(folder, stem, disk, loop, fatal);
+            return new EquipmentFiles(folder, stem, FlashLayout.of(device.getPointsCount()).bytes(), disk, loop, fatal);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -1,10 +1,6 @@
 package org.rouse.device.flash;
 
-import static org.rouse.device.flash.FlashLayout.CHECKPOINT_HEAD_BYTES;
 import static org.rouse.device.flash.FlashLayout.CHECKSUM_BYTES;
-import static org.rouse.device.flash.FlashLayout.RING_BYTES;
-import static org.rouse.device.flash.FlashLayout.RING_START;
-import static org.rouse.device.flash.FlashLayout.SLOT_BYTES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +20,7 @@ public final class FlashImage {
         byte[] read(int offset, int length);
     }
 
+    final FlashLayout layout;
     private final Source flash;
 
     private final Memory memory;
@@ -39,6 +36,7 @@ public final class FlashImage {
 
     public FlashImage(Provisioning provisioning, Source flash) {
         this.flash = flash;
+        this.layout = FlashLayout.of(provisioning.points().size());
         this.memory = new Memory(provisioning.points());
         List<List<Change>> batches = new ArrayList<>(List.of(ChangeCodec.read(readCheckpoint())));
         endPosition = checkpointPosition;
@@ -67,15 +65,16 @@ public final class FlashImage {
 
     private byte[] readCheckpoint() {
         byte[] newest = new byte[0];
+        int headBytes = FlashLayout.POSITION_BYTES + layout.checkpointLengthBytes();
         for (int candidate = 0; candidate < 2; candidate++) {
-            ByteReader head = new ByteReader(flash.read(candidate * SLOT_BYTES, CHECKPOINT_HEAD_BYTES));
-            long position = head.fixed(6);
-            int length = (int) head.fixed(2);
-            if (position <= checkpointPosition || CHECKPOINT_HEAD_BYTES + length + CHECKSUM_BYTES > SLOT_BYTES) {
+            ByteReader head = new ByteReader(flash.read(candidate * layout.slotBytes(), headBytes));
+            long position = head.fixed(FlashLayout.POSITION_BYTES);
+            int length = (int) Math.min(head.fixed(layout.checkpointLengthBytes()), layout.slotBytes());
+            if (position <= checkpointPosition || headBytes + length + CHECKSUM_BYTES > layout.slotBytes()) {
                 continue;
             }
             ByteReader body =
-                    new ByteReader(flash.read(candidate * SLOT_BYTES + CHECKPOINT_HEAD_BYTES, length + CHECKSUM_BYTES));
+                    new ByteReader(flash.read(candidate * layout.slotBytes() + headBytes, length + CHECKSUM_BYTES));
             byte[] changes = body.bytes(length);
             if (body.fixed(CHECKSUM_BYTES) == FlashLayout.checksum(position, changes)) {
                 newest = changes;
@@ -88,12 +87,15 @@ public final class FlashImage {
 
     private void readRecords(List<List<Change>> batches) {
         while (true) {
-            // A record is shorter than the ring, so its length takes at most two bytes.
-            byte[] head = readRing(endPosition, 2);
-            int headBytes = head[0] < 0 ? 2 : 1;
-            int length = head[0] < 0 ? (head[0] & 0x7F) | (head[1] & 0x7F) << 7 : head[0];
+            // A record is shorter than the largest ring, so its length takes at most three bytes.
+            byte[] head = readRing(endPosition, 3);
+            int headBytes = head[0] >= 0 ? 1 : head[1] >= 0 ? 2 : 3;
+            int length = 0;
+            for (int index = 0; index < headBytes; index++) {
+                length |= (head[index] & 0x7F) << (7 * index);
+            }
             int recordBytes = headBytes + length + CHECKSUM_BYTES;
-            if (length == 0 || recordBytes > RING_BYTES) {
+            if (length == 0 || recordBytes > layout.ringBytes()) {
                 return;
             }
             byte[] record = readRing(endPosition, recordBytes);
@@ -124,14 +126,14 @@ public final class FlashImage {
     }
 
     private byte[] readRing(long position, int length) {
-        int offset = (int) (position % RING_BYTES);
-        int first = Math.min(length, RING_BYTES - offset);
-        byte[] start = flash.read(RING_START + offset, first);
+        int offset = (int) (position % layout.ringBytes());
+        int first = Math.min(length, layout.ringBytes() - offset);
+        byte[] start = flash.read(layout.ringStart() + offset, first);
         return first == length
                 ? start
                 : new ByteWriter()
                         .bytes(start)
-                        .bytes(flash.read(RING_START, length - first))
+                        .bytes(flash.read(layout.ringStart(), length - first))
                         .toArray();
     }
 }

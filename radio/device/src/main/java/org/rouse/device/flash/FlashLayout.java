@@ -3,6 +3,7 @@ package org.rouse.device.flash;
 import java.util.zip.CRC32;
 import org.rouse.device.Board;
 import org.rouse.wire.ByteWriter;
+import org.rouse.wire.DevicePool;
 
 /**
  * Where things are in flash: two checkpoint slots, and a ring of journal records.
@@ -17,18 +18,41 @@ import org.rouse.wire.ByteWriter;
  *
  * <p>This layout is the same in every release, so no firmware takes an older one's flash for blank. The format grows only by
  * new kinds of change: see {@link ChangeCodec}.
+ *
+ * <p>Wired equipment with the points of several {@code boards} has so many times the room, and 4 bytes for a checkpoint's length.
  */
-public final class FlashLayout {
-    static final int SLOT_BYTES = 8 * 1024;
-    static final int RING_START = 2 * SLOT_BYTES;
-    public static final int RING_BYTES = Board.FLASH_BYTES - RING_START;
+public record FlashLayout(int boards) {
     static final int CHECKSUM_BYTES = 4;
-    static final int CHECKPOINT_HEAD_BYTES = 8;
+    static final int POSITION_BYTES = 6;
+
+    private static final int SLOT_BYTES = 8 * 1024;
 
     /** Changing it would make all flash that has been written read as blank. */
     private static final int CHECKSUM_SEED = 1;
 
-    private FlashLayout() {}
+    public static FlashLayout of(int points) {
+        return new FlashLayout(DevicePool.boards(points));
+    }
+
+    public int bytes() {
+        return Board.FLASH_BYTES * boards;
+    }
+
+    public int ringBytes() {
+        return bytes() - ringStart();
+    }
+
+    int slotBytes() {
+        return SLOT_BYTES * boards;
+    }
+
+    int ringStart() {
+        return 2 * slotBytes();
+    }
+
+    int checkpointLengthBytes() {
+        return boards == 1 ? 2 : 4;
+    }
 
     static byte[] record(long position, byte[] changes) {
         return new ByteWriter()
@@ -37,10 +61,10 @@ public final class FlashLayout {
                 .toArray();
     }
 
-    static byte[] checkpoint(long position, byte[] changes) {
+    byte[] checkpoint(long position, byte[] changes) {
         ByteWriter out =
-                new ByteWriter().fixed(position, 6).fixed(changes.length, 2).bytes(changes);
-        if (out.size() + CHECKSUM_BYTES > SLOT_BYTES) {
+                new ByteWriter().fixed(position, POSITION_BYTES).fixed(changes.length, checkpointLengthBytes()).bytes(changes);
+        if (out.size() + CHECKSUM_BYTES > slotBytes()) {
             throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in Room");
         }
         return out.fixed(checksum(position, changes), CHECKSUM_BYTES).toArray();
@@ -48,7 +72,7 @@ public final class FlashLayout {
 
     static long checksum(long position, byte[] changes) {
         CRC32 crc = new CRC32();
-        crc.update(new ByteWriter().u8(CHECKSUM_SEED).fixed(position, 6).toArray());
+        crc.update(new ByteWriter().u8(CHECKSUM_SEED).fixed(position, POSITION_BYTES).toArray());
         crc.update(changes);
         return crc.getValue();
     }

@@ -1,8 +1,5 @@
 package org.rouse.device.flash;
 
-import static org.rouse.device.flash.FlashLayout.RING_BYTES;
-import static org.rouse.device.flash.FlashLayout.RING_START;
-import static org.rouse.device.flash.FlashLayout.SLOT_BYTES;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +50,7 @@ public final class Journal implements ChangeLog {
     private record Checkpoint(long position, byte[] bytes) {}
 
     private final Chassis board;
+    private final FlashLayout layout;
     private final Memory memory;
     private final List<OutsideEffect> lastEffects;
     private final long lastStamp;
@@ -74,6 +72,7 @@ public final class Journal implements ChangeLog {
 
     public Journal(Chassis board, FlashImage image) {
         this.board = board;
+        this.layout = image.layout;
         this.memory = image.memory();
         sealedEnd = image.endPosition;
         writtenEnd = image.endPosition;
@@ -145,7 +144,7 @@ public final class Journal implements ChangeLog {
         }
         Sealed record = sealed.peek();
         Checkpoint checkpoint = checkpoints.peek();
-        if (record != null && record.end() - ringFreeTo <= RING_BYTES) {
+        if (record != null && record.end() - ringFreeTo <= layout.ringBytes()) {
             writeRecord(record);
         } else if (checkpoint != null && checkpoint.position <= writtenEnd) {
             writePiece(checkpoint);
@@ -177,10 +176,10 @@ public final class Journal implements ChangeLog {
     }
 
     private void takeCheckpointIfDue() {
-        if (sealedEnd - lastCheckpointTaken >= CHECKPOINT_EVERY_BYTES) {
+        if (sealedEnd - lastCheckpointTaken >= (long) CHECKPOINT_EVERY_BYTES * layout.boards()) {
             ByteWriter changes = new ByteWriter();
             memory.checkpoint().forEach(change -> ChangeCodec.write(changes, change));
-            checkpoints.add(new Checkpoint(sealedEnd, FlashLayout.checkpoint(sealedEnd, changes.toArray())));
+            checkpoints.add(new Checkpoint(sealedEnd, layout.checkpoint(sealedEnd, changes.toArray())));
             lastCheckpointTaken = sealedEnd;
             memory.setCheckpointing(true);
         }
@@ -189,9 +188,9 @@ public final class Journal implements ChangeLog {
     /** A record that runs past the end of the ring takes two writes. */
     private void writeRecord(Sealed record) {
         int from = (int) (writtenEnd - record.position);
-        int offset = (int) (writtenEnd % RING_BYTES);
-        int length = Math.min(record.bytes.length - from, RING_BYTES - offset);
-        board.writeFlash(RING_START + offset, Arrays.copyOfRange(record.bytes, from, from + length));
+        int offset = (int) (writtenEnd % layout.ringBytes());
+        int length = Math.min(record.bytes.length - from, layout.ringBytes() - offset);
+        board.writeFlash(layout.ringStart() + offset, Arrays.copyOfRange(record.bytes, from, from + length));
         whenWritten = () -> {
             writtenEnd += length;
             if (writtenEnd == record.end()) {
@@ -203,8 +202,10 @@ public final class Journal implements ChangeLog {
 
     private void writePiece(Checkpoint checkpoint) {
         int from = checkpointBytesWritten;
-        int to = Math.min(checkpoint.bytes.length, from + PIECE_BYTES);
-        board.writeFlash((1 - slotInUse) * SLOT_BYTES + from, Arrays.copyOfRange(checkpoint.bytes, from, to));
+        // On a gateway's disk each piece costs a sync, whatever its size.
+        int pieceBytes = layout.boards() == 1 ? PIECE_BYTES : layout.slotBytes();
+        int to = Math.min(checkpoint.bytes.length, from + pieceBytes);
+        board.writeFlash((1 - slotInUse) * layout.slotBytes() + from, Arrays.copyOfRange(checkpoint.bytes, from, to));
         whenWritten = () -> {
             checkpointBytesWritten = to;
             if (to == checkpoint.bytes.length) {

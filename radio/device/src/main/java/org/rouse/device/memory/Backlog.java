@@ -16,12 +16,14 @@ public final class Backlog {
     private static final int REPORT_BYTES = 120;
 
     private final ArrayDeque<Change.Sampled> samples = new ArrayDeque<>(2);
+    private final int roomBytes;
     private long logged;
     private long loggedAtMs;
     private int bytes;
     private long heartbeat;
 
-    public Backlog(long logged, long loggedAtMs) {
+    public Backlog(long logged, long loggedAtMs, int boards) {
+        this.roomBytes = Room.BACKLOG_BYTES * boards;
         this.logged = logged;
         this.loggedAtMs = loggedAtMs;
     }
@@ -62,12 +64,12 @@ public final class Backlog {
 
     /** The last few bytes are kept for the news that an event found no room. */
     public boolean hasRoomFor(@Nullable Value value) {
-        return bytes + bytesFor(value) + OVERHEAD_BYTES <= Room.BACKLOG_BYTES;
+        return bytes + bytesFor(value) + OVERHEAD_BYTES <= roomBytes;
     }
 
     /** Whether an overflow can be told now, and the newest sample does not tell of one already. */
     public boolean takesAnOverflow() {
-        return bytes + OVERHEAD_BYTES <= Room.BACKLOG_BYTES
+        return bytes + OVERHEAD_BYTES <= roomBytes
                 && (samples.isEmpty() || samples.getLast().kind() != Uplink.Sample.Kind.OVERFLOW);
     }
 

@@ -12,6 +12,7 @@ import org.rouse.device.BoardCondition;
 import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
+import org.rouse.wire.DevicePool;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
 
@@ -38,7 +39,7 @@ public final class Memory {
     private final List<Change.Kept> held = new ArrayList<>();
     private final TreeSet<Integer> unreadable = new TreeSet<>();
     private Plant plant;
-    private Backlog backlog = new Backlog(0, 0);
+    private Backlog backlog;
 
     private int address;
     private int incarnation;
@@ -53,6 +54,7 @@ public final class Memory {
     public Memory(List<DevicePoint> points) {
         this.points = points;
         this.plant = new Plant(points, List.of());
+        this.backlog = new Backlog(0, 0, boards());
     }
 
     /** Adds to {@code effects} what is to happen once the change is in flash. */
@@ -269,8 +271,13 @@ public final class Memory {
         return retainedBytes > 0;
     }
 
+    /** For each board's worth of points, so that the limits in {@link Room} hold for large wired equipment too. */
     public int poolBytes() {
-        return liveBytes() + retainedBytes;
+        return (liveBytes() + retainedBytes) / boards();
+    }
+
+    private int boards() {
+        return DevicePool.boards(points.size());
     }
 
     private int liveBytes() {
@@ -336,7 +343,7 @@ public final class Memory {
                 plant.bag.add(kept.point(), kept.tuple());
             }
         } else if (change instanceof Change.Counted counted) {
-            backlog = new Backlog(counted.logged(), counted.loggedAtMs());
+            backlog = new Backlog(counted.logged(), counted.loggedAtMs(), boards());
             fitness = counted.fitness();
         } else {
             backlog.add(((Change.Unlogged) change).sample());
@@ -351,7 +358,7 @@ public final class Memory {
         held.clear();
         unreadable.clear();
         plant = new Plant(points, joined.tuples());
-        backlog = new Backlog(0, 0);
+        backlog = new Backlog(0, 0, boards());
         address = joined.address();
         incarnation = joined.incarnation();
         floor = joined.floor();

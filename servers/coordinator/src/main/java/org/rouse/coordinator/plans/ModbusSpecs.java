@@ -9,6 +9,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.rules.Limits;
 import org.rouse.site.ModbusLink;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
@@ -29,7 +30,7 @@ final class ModbusSpecs {
                 .setUnit(link.unit())
                 .setTimeoutMs((int) link.timeout().toMillis())
                 .setLargestRead(link.largestRead())
-                .setConnections(link.connections());
+                .setConnections(link.connections()).setManyPoints(device.points().size() > Limits.DEVICE_POINTS);
         device.points().stream()
                 .sorted(Comparator.comparing(Point::name))
                 .forEach(point -> modbus.addRegisters(

@@ -176,6 +176,9 @@ public final class PlanCompiler {
 
     /** So sorting the rows of points.csv changes no plan. New points go last. */
     private static List<Point> inEarlierOrder(List<Point> points, @Nullable DeviceSpec earlier) {
+        if (points.size() > Nameplate.BOARD_POINTS) {
+            return points.stream().sorted(Comparator.comparing(Point::name)).toList();
+        }
         if (earlier == null || points.size() == 1) {
             return points;
         }

@@ -162,6 +162,11 @@ final class CellSession {
         return main.session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
     }
 
+    boolean ownGatewayHasItsRoster() {
+        Session session = (wireIsApart ? wire : main).session;
+        return session != null && session.gateway.equals(spec.getGateway()) && session.received > 0;
+    }
+
     boolean hasLostRadio() {
         return radioLost;
     }

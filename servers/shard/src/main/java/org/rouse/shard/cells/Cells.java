@@ -218,6 +218,12 @@ public final class Cells {
         return witnesses.haltedCells();
     }
 
+    /** Whether the gateway that the cell is named for has taken the present roster, and so runs no equipment beyond that. */
+    public boolean ownGatewayHasItsRoster(String name) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.ownGatewayHasItsRoster();
+    }
+
     public boolean isServed(String name) {
         CellSession cell = cells.get(name);
         return cell != null && cell.isServed();

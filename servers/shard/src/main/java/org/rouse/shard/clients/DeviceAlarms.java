@@ -20,7 +20,9 @@ import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.battery.Rations;
 import org.rouse.shard.inspect.Batteries;
+import java.util.stream.Collectors;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.PendingPart;
@@ -134,10 +136,16 @@ final class DeviceAlarms {
 
     private String override(String device) {
         DeviceSpec spec = tenure.plan().devices().get(device);
-        return spec == null || !spec.hasModbus()
-                ? "the device is in manual override"
-                : "it is in manual override, or has restarted and lost its commands, and is written nothing; 'rouse rd "
-                        + device + "' shows where it stands, and 'rouse hand-back " + device + "' ends this";
+        if (spec == null || !spec.hasModbus()) {
+            return "the device is in manual override";
+        }
+        String formers = tenure.state().device(device).leased().getFormersList().stream()
+                .map(FormerGateway::getGateway)
+                .collect(Collectors.joining(" or "));
+        return (formers.isEmpty()
+                        ? "it is in manual override, or has restarted and lost its commands,"
+                        : "its former gateway " + formers + " may have written to it late, so switch that off; or it is in manual override,")
+                + " and is written nothing; 'rouse rd " + device + "' shows where it stands, and 'rouse hand-back " + device + "' ends this";
     }
 
     private String fault(String device) {

@@ -351,6 +351,9 @@ final class Binder {
 
     private @Nullable Progress refusal(Branch branch, DeviceSpec device, Tuple command) {
         String refusal = command.size() < 2 ? null : DeviceLines.refusal(device, command);
+        if (refusal == null && device.hasModbus()) {
+            refusal = FormerGateways.objection(tenure, device, command.get(0));
+        }
         return refusal == null ? null : nok(branch, device.getName(), refusal);
     }
 

@@ -37,6 +37,11 @@ public final class HandBacks {
             answer.setMistake("a name has at most " + Limits.NAME_CHARS + " characters");
         } else if (!device.hasModbus()) {
             answer.setMistake(device.getName() + " is not wired; its override ends at its own switch");
+        } else if (order.getOldGatewayIsOff()) {
+            FormerGateways.forget(tenure, device, any -> true);
+            tenure.recordAction(order.getBy(), "hand-back", device.getName(), "its old gateway is off");
+            request(order.toBuilder().clearOldGatewayIsOff().build(), reply);
+            return;
         } else if (tenure.halted() != null) {
             answer.setMistake(tenure.building() + " moves nothing: " + tenure.halted());
         } else if (!Standings.areCurrent(tenure.state(), device)) {

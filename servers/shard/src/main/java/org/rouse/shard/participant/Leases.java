@@ -29,6 +29,8 @@ public final class Leases implements Cells.Listener {
     /** A write that is begun at the end of a lease has to connect, wait for busy equipment, and be answered. */
     private static final int LAST_WRITE_MS = 3_000;
 
+    static final long OUTLASTED_US = (LASTS_MS + LAST_WRITE_MS) * 1_000L;
+
     private static final int WORDS_A_REGISTER = 4;
 
     private final Tenure tenure;
@@ -47,6 +49,7 @@ public final class Leases implements Cells.Listener {
         if (!device.hasModbus()) {
             return member;
         }
+        FormerGateways.noteMove(tenure, device);
         Leased leased = tenure.state().device(device.getName()).leased();
         return member.toBuilder()
                 .setLeased(true)
@@ -92,10 +95,11 @@ public final class Leases implements Cells.Listener {
     }
 
     private void requested(DeviceSpec device, int incarnation, LeaseRequest request) {
+        FormerGateways.forget(tenure, device, cells::ownGatewayHasItsRoster);
         DeviceState state = tenure.state().device(device.getName());
         Leased.Builder leased = state.leased().toBuilder();
         if (!leased.getGateway().isEmpty() && !leased.getGateway().equals(device.getCell())) {
-            leased.setFromSteadyUs(tenure.steadyUs() + (LASTS_MS + LAST_WRITE_MS) * 1_000L);
+            leased.setFromSteadyUs(tenure.steadyUs() + OUTLASTED_US);
         }
         leased.setGateway(device.getCell());
         if (incarnation == state.incarnation()) {

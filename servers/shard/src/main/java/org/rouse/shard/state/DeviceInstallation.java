@@ -145,7 +145,11 @@ final class DeviceInstallation {
         while (bag.get(DeviceTupleIds.initial(index)) != null) {
             index++;
         }
-        return DeviceTupleIds.initial(index);
+        // Past 256 points these ids run into those of the first parts, whose numbers are therefore skipped.
+        long id = DeviceTupleIds.initial(index);
+        DeviceState device = state.device(name);
+        device.nextNumber = Math.max(device.nextNumber, DeviceTupleIds.partNumber(id) + 1);
+        return id;
     }
 
     private static @Nullable PointSpec named(@Nullable DeviceSpec device, Value point) {

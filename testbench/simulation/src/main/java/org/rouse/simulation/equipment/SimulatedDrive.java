@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.rouse.platform.Loop;
@@ -79,6 +81,7 @@ public final class SimulatedDrive {
     private final Observer observer;
     private final Map<Address, DrivePoint> byRegister = new HashMap<>();
     private final Map<String, Double> values = new HashMap<>();
+    private final Set<String> outputs = new HashSet<>();
     private final List<Ailment> ailments = new ArrayList<>();
     private int powerCuts;
     private int restarts;
@@ -96,6 +99,9 @@ public final class SimulatedDrive {
         bootUs = clock.nowUs() - FIRST_UPTIME_S * 1_000_000;
         for (DrivePoint point : points) {
             values.put(point.name(), 0.0);
+            if (point.kind() == Kind.OUTPUT) {
+                outputs.add(point.name());
+            }
             for (Address first : Arrays.asList(point.at(), point.shownAt())) {
                 for (int word = 0; first != null && word < point.width(); word++) {
                     byRegister.put(new Address(first.table(), first.number() + word), point);
@@ -110,7 +116,7 @@ public final class SimulatedDrive {
 
     /** Sets a sensor, the switch for local control, or an output as its panel does. */
     public void set(String point, double value) {
-        boolean isOutput = points.stream().anyMatch(each -> each.name().equals(point) && each.kind() == Kind.OUTPUT);
+        boolean isOutput = outputs.contains(point);
         if (requireNonNull(values.put(point, value), point) != value && isOutput) {
             observer.changed(point, value);
         }

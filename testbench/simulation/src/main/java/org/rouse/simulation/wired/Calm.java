@@ -9,6 +9,9 @@ final class Calm {
     /** The brief's bound on an action: one wake period, which is a second here, and 10 s. */
     static final long ACTION_US = 11_000_000;
 
+    /** How long a node may take to be back in service. */
+    private static final long RETURN_US = 2_000_000;
+
     private final String device;
     private final long boundUs;
     private final List<Trouble> troubles = new ArrayList<>();
@@ -20,11 +23,25 @@ final class Calm {
         history.troubles.stream()
                 .filter(trouble -> trouble.touches(device, 0, PlantHistory.NEVER))
                 .forEach(troubles::add);
+        List<Trouble> all = List.copyOf(troubles);
+        troubles.replaceAll(trouble -> trouble.kind() == Trouble.Kind.HUNG_DISK
+                        && all.stream().anyMatch(other -> needsTheDisk(other, trouble))
+                ? new Trouble(Trouble.Kind.OUTAGE, device, trouble.fromUs(), trouble.toUs())
+                : trouble);
         history.showings.stream()
                 .filter(showing ->
                         showing.device().equals(device) && showing.health().equals("override"))
                 .forEach(showing ->
                         troubles.add(new Trouble(Trouble.Kind.OUTAGE, device, showing.atUs(), showing.atUs())));
+    }
+
+    /** A gateway cannot start, rejoin, report an override or write after a restart without its disk, so these last as long as it hangs. */
+    private boolean needsTheDisk(Trouble trouble, Trouble hang) {
+        return switch (trouble.kind()) {
+            case HUNG_DISK -> false;
+            case OUTAGE -> trouble.device() == null && trouble.touches(device, hang.fromUs() - RETURN_US, hang.toUs());
+            case WIPE, INTERFERENCE, SIGNALLED_RESTART -> trouble.touches(device, hang.fromUs() - boundUs, hang.toUs());
+        };
     }
 
     long boundUs() {

@@ -117,7 +117,7 @@ final class Operator {
         int form = dice.between(0, 9);
         String target = device + " (\"" + point + "\"";
         return form < 5
-                ? "put " + target + ", " + value + ")"
+                ? "put " + target + ", " + value + ")" + (form < 4 ? " under holds" : "")
                 : form < 9 ? "hold " + target + ", " + value + ")" + lasts : "release " + target + ")";
     }
 

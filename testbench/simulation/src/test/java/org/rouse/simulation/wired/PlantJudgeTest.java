@@ -117,8 +117,11 @@ class PlantJudgeTest {
         trouble(Kind.HUNG_DISK, 12, 30);
         holdStands(10, 80, 5);
         written(30.1, 20);
-
+        trouble(Kind.OUTAGE, 12, 12.5);
         assertThat(broken()).containsExactly("settles");
+
+        history.troubles.add(new Trouble(Kind.OUTAGE, null, us(12), us(12.5)));
+        assertThat(broken()).as("after a restart of the gateway").isEmpty();
     }
 
     @Test

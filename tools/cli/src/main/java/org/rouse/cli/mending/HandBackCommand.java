@@ -10,6 +10,7 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +26,9 @@ public final class HandBackCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DEVICE")
     private String device;
 
+    @Option(names = "--old-gateway-is-off", description = "After a move under a timed hold: the gateway that it was moved from no longer runs, so its points may take commands at once.")
+    private boolean oldGatewayIsOff;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -34,7 +38,7 @@ public final class HandBackCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         RouseClient client = cluster.client();
-        boolean wasOverridden = client.handBack(device);
+        boolean wasOverridden = client.handBack(device, oldGatewayIsOff);
         long untilNs = System.nanoTime() + PATIENCE.toNanos();
         while (wasOverridden && !health(client).equals("ok") && System.nanoTime() < untilNs) {
             Thread.sleep(LOOK_EVERY_MS);
@@ -52,7 +56,7 @@ public final class HandBackCommand implements Callable<Integer> {
 
     private String text(boolean wasOverridden, String health) {
         if (!wasOverridden) {
-            return device + " is not overridden, so nothing was done. Its health is " + health + ".";
+            return device + (oldGatewayIsOff ? " no longer waits for an old gateway, and" : "") + " is not overridden. Its health is " + health + ".";
         }
         return switch (health) {
             case "ok" -> device + " follows its commands again.";
