@@ -110,10 +110,12 @@ record Register(
 
     /** The same for a value that has been read. */
     boolean shows(Value shown, Value value) {
-        return shown.equals(value) || Stream.of(encode(value), encode(value, 0))
-                .map(this::decode)
-                .anyMatch(written -> shown.equals(written)
-                        || (written instanceof Value.Decimal number && shown.isWithin(slack(number.number()), number)));
+        return shown.equals(value)
+                || Stream.of(encode(value), encode(value, 0))
+                        .map(this::decode)
+                        .anyMatch(written -> shown.equals(written)
+                                || (written instanceof Value.Decimal number
+                                        && shown.isWithin(slack(number.number()), number)));
     }
 
     /**

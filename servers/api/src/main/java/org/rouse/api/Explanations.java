@@ -118,7 +118,10 @@ final class Explanations {
             RequestFields fields = RequestFields.ofBody(body, List.of("device", "old_gateway_is_off"));
             String device = fields.text("device");
             ShardRequest request = ShardRequest.newBuilder()
-                    .setHandBack(HandBack.newBuilder().setDevice(device).setOldGatewayIsOff(fields.truth("old_gateway_is_off")).setBy(token.name()))
+                    .setHandBack(HandBack.newBuilder()
+                            .setDevice(device)
+                            .setOldGatewayIsOff(fields.truth("old_gateway_is_off"))
+                            .setBy(token.name()))
                     .build();
             coordinator.request(Names.building(device), request, call.resume(reply -> {
                 if (!reply.hasExplanation()) {

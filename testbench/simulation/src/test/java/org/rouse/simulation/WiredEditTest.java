@@ -11,18 +11,18 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.Consent;
 import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.MemoryFlash;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.Outcome;
-import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -191,10 +191,12 @@ class WiredEditTest {
 
         Decision refused = site.submit("b1", Urgency.SAFETY, STOP).getDecision();
         assertThat(refused.getOutcome()).isEqualTo(Outcome.ABORTED);
-        assertThat(refused.getDetail()).contains("former gateway b1/gw may end a hold on speed", "--old-gateway-is-off");
+        assertThat(refused.getDetail())
+                .contains("former gateway b1/gw may end a hold on speed", "--old-gateway-is-off");
 
         site.pass(seconds);
-        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome())
+                .isEqualTo(Outcome.COMMITTED);
         site.pass(120);
         assertThat(drive.holding(1)).as("the last commit").isZero();
     }
@@ -208,10 +210,15 @@ class WiredEditTest {
             site.pass(65);
         } else {
             site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
-            site.ask("b1", ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice("b1/fan").setOldGatewayIsOff(true)));
+            site.ask(
+                    "b1",
+                    ShardRequest.newBuilder()
+                            .setHandBack(
+                                    HandBack.newBuilder().setDevice("b1/fan").setOldGatewayIsOff(true)));
         }
 
-        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(site.submit("b1", Urgency.SAFETY, STOP).getDecision().getOutcome())
+                .isEqualTo(Outcome.COMMITTED);
         site.pass(600);
         assertThat(drive.holding(1)).as("the last commit").isZero();
     }
@@ -222,7 +229,9 @@ class WiredEditTest {
         drive.registers.put("HOLDING 1", 33);
         site.pass(5);
 
-        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
+        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarmsList())
                 .filteredOn(alarm -> alarm.getKind().equals("override"))
                 .singleElement()
                 .matches(alarm -> alarm.getText().contains("former gateway b1/gw may have written to it late"));

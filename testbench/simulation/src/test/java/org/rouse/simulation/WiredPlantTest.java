@@ -52,7 +52,8 @@ class WiredPlantTest {
         pass(5);
         assertThat(ahu.tuples()).contains("(\"out-0\", 80)");
         assertThat(ahu.standing()).containsExactly("(\"out-0\", 0)");
-        assertThat(ahu.alarms()).singleElement().matches(alarm -> alarm.getText().contains("rouse hand-back b/ahu"));
+        assertThat(ahu.alarms()).singleElement().matches(alarm -> alarm.getText()
+                .contains("rouse hand-back b/ahu"));
         assertThat(ahu.drive.value("out-0")).as("an order that was refused").isZero();
 
         assertThat(ahu.handBack().getExplanation().getFactsList()).containsExactly(AHU);
@@ -68,15 +69,22 @@ class WiredPlantTest {
         AirHandler ahu = new AirHandler(1, 1);
         ahu.drive.set("out-0", 33);
         pass(5);
-        ahu.site.campus().fault(Target.COORDINATOR, String.valueOf(ahu.site.campus().leaderOf("b")), Action.KILL, true);
+        ahu.site
+                .campus()
+                .fault(Target.COORDINATOR, String.valueOf(ahu.site.campus().leaderOf("b")), Action.KILL, true);
         pass(10);
         assertThat(ahu.standing()).containsExactly("(\"out-0\", 33)");
         Inspect.Builder changed = Inspect.newBuilder().setLimit(10).setChangedWithinMs(3_000);
-        assertThat(ahu.ask(ShardRequest.newBuilder().setInspect(changed)).getInspection().getDevicesList()).isEmpty();
+        assertThat(ahu.ask(ShardRequest.newBuilder().setInspect(changed))
+                        .getInspection()
+                        .getDevicesList())
+                .isEmpty();
 
         ahu.drive.set("out-0", 44);
         pass(2);
-        assertThat(ahu.ask(ShardRequest.newBuilder().setInspect(changed)).getInspection().getDevicesList())
+        assertThat(ahu.ask(ShardRequest.newBuilder().setInspect(changed))
+                        .getInspection()
+                        .getDevicesList())
                 .singleElement()
                 .matches(row -> Protos.tuple(row.getStanding(0)).toString().equals("(\"out-0\", 44)"));
     }
@@ -117,7 +125,10 @@ class WiredPlantTest {
             ahu.commit("put b/ahu (\"out-" + part + "\", 9)");
         }
 
-        assertThat(ahu.bag().getEntriesList()).hasSize(260).extracting(entry -> entry.getId()).doesNotHaveDuplicates();
+        assertThat(ahu.bag().getEntriesList())
+                .hasSize(260)
+                .extracting(entry -> entry.getId())
+                .doesNotHaveDuplicates();
     }
 
     private void pass(int seconds) {
@@ -152,28 +163,37 @@ class WiredPlantTest {
         }
 
         void commit(String lines) {
-            Submit.Builder submit = Submit.newBuilder().setKey("k" + ++keys).setLines(lines).setDeadlineMs(5_000);
-            assertThat(ask(ShardRequest.newBuilder().setSubmit(submit)).getAnswer().getDecision())
+            Submit.Builder submit =
+                    Submit.newBuilder().setKey("k" + ++keys).setLines(lines).setDeadlineMs(5_000);
+            assertThat(ask(ShardRequest.newBuilder().setSubmit(submit))
+                            .getAnswer()
+                            .getDecision())
                     .matches(decision -> decision.getOutcome() == Outcome.COMMITTED);
             pass(1);
         }
 
         ShardReply handBack() {
-            return ask(ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice(AHU)));
+            return ask(
+                    ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice(AHU)));
         }
 
         BagContents.Bag bag() {
-            return ask(ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag(AHU).setLimit(5_000)))
+            return ask(ShardRequest.newBuilder()
+                            .setRead(ReadBag.newBuilder().setBag(AHU).setLimit(5_000)))
                     .getContents()
                     .getBags(0);
         }
 
         List<String> tuples() {
-            return bag().getEntriesList().stream().map(entry -> Protos.tuple(entry.getTuple()).toString()).toList();
+            return bag().getEntriesList().stream()
+                    .map(entry -> Protos.tuple(entry.getTuple()).toString())
+                    .toList();
         }
 
         List<String> standing() {
-            return bag().getStandingList().stream().map(tuple -> Protos.tuple(tuple).toString()).toList();
+            return bag().getStandingList().stream()
+                    .map(tuple -> Protos.tuple(tuple).toString())
+                    .toList();
         }
 
         List<Alarm> alarms() {

@@ -217,7 +217,11 @@ public final class RouseClient {
 
     /** Has overridden wired equipment written what is commanded. False if it was not overridden. Its health shows whether that worked. */
     public boolean handBack(String device, boolean oldGatewayIsOff) {
-        return change("POST", "/v1/devices/hand-back", Map.of("device", device, "old_gateway_is_off", oldGatewayIsOff), HandedBack.class)
+        return change(
+                        "POST",
+                        "/v1/devices/hand-back",
+                        Map.of("device", device, "old_gateway_is_off", oldGatewayIsOff),
+                        HandedBack.class)
                 .wasOverridden();
     }
 

@@ -37,7 +37,8 @@ final class EquipmentFiles implements EquipmentStore {
     }
 
     /** Call it on the disk's thread, so that it reads what earlier stores wrote. */
-    EquipmentFiles(Path folder, String stem, int flashBytes, Executor disk, Loop loop, Consumer<String> fatal) throws IOException {
+    EquipmentFiles(Path folder, String stem, int flashBytes, Executor disk, Loop loop, Consumer<String> fatal)
+            throws IOException {
         this.flashFile = folder.resolve(stem + ".flash");
         this.outputsFile = folder.resolve(stem + ".outputs");
         this.disk = disk;

@@ -78,8 +78,7 @@ public final class EquipmentFolder implements EquipmentDisk {
     private CompletableFuture<EquipmentStore> opening(DeviceSpec device, long layout) {
         Opening last = openings.get(device.getAddress());
         if (last == null || last.layout != layout || last.files.isCompletedExceptionally()) {
-            last = new Opening(
-                    layout, CompletableFuture.supplyAsync(() -> openFiles(device, layout), disk));
+            last = new Opening(layout, CompletableFuture.supplyAsync(() -> openFiles(device, layout), disk));
             openings.put(device.getAddress(), last);
         }
         return last.files;
@@ -98,7 +97,8 @@ public final class EquipmentFolder implements EquipmentDisk {
                     }
                 }
             }
-            return new EquipmentFiles(folder, stem, FlashLayout.of(device.getPointsCount()).bytes(), disk, loop, fatal);
+            return new EquipmentFiles(
+                    folder, stem, FlashLayout.of(device.getPointsCount()).bytes(), disk, loop, fatal);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

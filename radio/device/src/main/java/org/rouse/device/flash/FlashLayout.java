@@ -62,8 +62,10 @@ public record FlashLayout(int boards) {
     }
 
     byte[] checkpoint(long position, byte[] changes) {
-        ByteWriter out =
-                new ByteWriter().fixed(position, POSITION_BYTES).fixed(changes.length, checkpointLengthBytes()).bytes(changes);
+        ByteWriter out = new ByteWriter()
+                .fixed(position, POSITION_BYTES)
+                .fixed(changes.length, checkpointLengthBytes())
+                .bytes(changes);
         if (out.size() + CHECKSUM_BYTES > slotBytes()) {
             throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in Room");
         }
@@ -72,7 +74,10 @@ public record FlashLayout(int boards) {
 
     static long checksum(long position, byte[] changes) {
         CRC32 crc = new CRC32();
-        crc.update(new ByteWriter().u8(CHECKSUM_SEED).fixed(position, POSITION_BYTES).toArray());
+        crc.update(new ByteWriter()
+                .u8(CHECKSUM_SEED)
+                .fixed(position, POSITION_BYTES)
+                .toArray());
         crc.update(changes);
         return crc.getValue();
     }

@@ -1,6 +1,5 @@
 package org.rouse.device.flash;
 
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -30,7 +30,8 @@ final class ModbusSpecs {
                 .setUnit(link.unit())
                 .setTimeoutMs((int) link.timeout().toMillis())
                 .setLargestRead(link.largestRead())
-                .setConnections(link.connections()).setManyPoints(device.points().size() > Limits.DEVICE_POINTS);
+                .setConnections(link.connections())
+                .setManyPoints(device.points().size() > Limits.DEVICE_POINTS);
         device.points().stream()
                 .sorted(Comparator.comparing(Point::name))
                 .forEach(point -> modbus.addRegisters(

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
@@ -20,11 +21,10 @@ import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.battery.Rations;
 import org.rouse.shard.inspect.Batteries;
-import java.util.stream.Collectors;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.CellOutage;
+import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
 import org.rouse.shard.state.DeviceState;
@@ -144,8 +144,10 @@ final class DeviceAlarms {
                 .collect(Collectors.joining(" or "));
         return (formers.isEmpty()
                         ? "it is in manual override, or has restarted and lost its commands,"
-                        : "its former gateway " + formers + " may have written to it late, so switch that off; or it is in manual override,")
-                + " and is written nothing; 'rouse rd " + device + "' shows where it stands, and 'rouse hand-back " + device + "' ends this";
+                        : "its former gateway " + formers
+                                + " may have written to it late, so switch that off; or it is in manual override,")
+                + " and is written nothing; 'rouse rd " + device + "' shows where it stands, and 'rouse hand-back "
+                + device + "' ends this";
     }
 
     private String fault(String device) {

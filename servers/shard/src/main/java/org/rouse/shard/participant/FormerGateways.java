@@ -30,7 +30,8 @@ final class FormerGateways {
         if (tenure.clusterVersion() < 4
                 || former.isEmpty()
                 || former.equals(device.getCell())
-                || state.leased().getFormersList().stream().anyMatch(known -> known.getGateway().equals(former))) {
+                || state.leased().getFormersList().stream()
+                        .anyMatch(known -> known.getGateway().equals(former))) {
             return;
         }
         FormerGateway.Builder moved = FormerGateway.newBuilder().setGateway(former);
@@ -39,7 +40,8 @@ final class FormerGateways {
         for (Holding hold : state.holds()) {
             if (ActuatorHolds.isTimed(hold)) {
                 long untilUs = ActuatorHolds.endsUs(hold, leaseEndsUs) + Leases.OUTLASTED_US;
-                moved.addPoints(ActuatorHolds.point(hold)).setUntilSteadyUs(Math.max(moved.getUntilSteadyUs(), untilUs));
+                moved.addPoints(ActuatorHolds.point(hold))
+                        .setUntilSteadyUs(Math.max(moved.getUntilSteadyUs(), untilUs));
             }
         }
         record(tenure, device, state.leased().toBuilder().addFormers(moved));
@@ -57,9 +59,12 @@ final class FormerGateways {
 
     /** Why this point takes no command now, or null. */
     static @Nullable String objection(Tenure tenure, DeviceSpec device, Value point) {
-        for (FormerGateway former : tenure.state().device(device.getName()).leased().getFormersList()) {
+        for (FormerGateway former :
+                tenure.state().device(device.getName()).leased().getFormersList()) {
             long leftUs = former.getUntilSteadyUs() - tenure.steadyUs();
-            if (leftUs > 0 && point instanceof Value.Text name && former.getPointsList().contains(name.text())) {
+            if (leftUs > 0
+                    && point instanceof Value.Text name
+                    && former.getPointsList().contains(name.text())) {
                 return "for " + (leftUs / 1_000_000 + 1) + " s more its former gateway " + former.getGateway()
                         + " may end a hold on " + name.text() + "; once that is switched off, run: rouse hand-back "
                         + device.getName() + " --old-gateway-is-off";

@@ -57,7 +57,8 @@ final class OwedRoom {
         claims.on(bag).forEach(claim -> parts.add(claim.effects));
         parts.add(own);
         return overfillsASlot(bag, own, parts)
-                || heldBytes(bag) + parts.stream().mapToInt(OwedRoom::lockBytes).sum() > DevicePool.FOR_LOCKS_BYTES * DevicePool.boards(device.getPointsCount());
+                || heldBytes(bag) + parts.stream().mapToInt(OwedRoom::lockBytes).sum()
+                        > DevicePool.FOR_LOCKS_BYTES * DevicePool.boards(device.getPointsCount());
     }
 
     private boolean overfillsASlot(String bag, List<Effect> own, List<List<Effect>> parts) {

@@ -24,10 +24,10 @@ final class Calm {
                 .filter(trouble -> trouble.touches(device, 0, PlantHistory.NEVER))
                 .forEach(troubles::add);
         List<Trouble> all = List.copyOf(troubles);
-        troubles.replaceAll(trouble -> trouble.kind() == Trouble.Kind.HUNG_DISK
-                        && all.stream().anyMatch(other -> needsTheDisk(other, trouble))
-                ? new Trouble(Trouble.Kind.OUTAGE, device, trouble.fromUs(), trouble.toUs())
-                : trouble);
+        troubles.replaceAll(trouble ->
+                trouble.kind() == Trouble.Kind.HUNG_DISK && all.stream().anyMatch(other -> needsTheDisk(other, trouble))
+                        ? new Trouble(Trouble.Kind.OUTAGE, device, trouble.fromUs(), trouble.toUs())
+                        : trouble);
         history.showings.stream()
                 .filter(showing ->
                         showing.device().equals(device) && showing.health().equals("override"))

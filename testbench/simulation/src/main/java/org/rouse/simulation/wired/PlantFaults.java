@@ -16,12 +16,12 @@ import org.rouse.simulation.wired.PlantHistory.Trouble.Kind;
 
 /** Plans what goes wrong in a plant room. Most faults begin within moments of a request, where they find a part half done. */
 final class PlantFaults {
-    private final Plant plant;
+    private final PlantRun plant;
     private final Dice dice;
     private final List<Long> requestsUs;
     private int count;
 
-    PlantFaults(Plant plant, Dice dice, List<Long> requestsUs) {
+    PlantFaults(PlantRun plant, Dice dice, List<Long> requestsUs) {
         this.plant = plant;
         this.dice = dice;
         this.requestsUs = requestsUs;

@@ -31,7 +31,7 @@ public final class WiredSoak {
     public static Soak.Verdict run(long seed, @Nullable Path out) {
         return Soak.caught(seed, () -> {
             Dice dice = new Dice(seed);
-            Plant plant = new Plant(new PlantRoom(dice.split()), seed);
+            PlantRun plant = new PlantRun(new PlantRoom(dice.split()), seed);
             try {
                 int faults = play(plant, dice);
                 List<String> findings = PlantJudge.findings(plant.history);
@@ -45,16 +45,16 @@ public final class WiredSoak {
         });
     }
 
-    private static int play(Plant plant, Dice dice) {
+    private static int play(PlantRun plant, Dice dice) {
         plant.room.drives.forEach(drive -> plant.sense(drive, 0));
         plant.site.start();
         long startUs = plant.clock.nowUs();
         plant.history.troubles.add(new Trouble(Trouble.Kind.OUTAGE, null, 0, startUs + JOINING_US));
-        Operator operator = new Operator(plant, dice.split());
+        PlantClients clients = new PlantClients(plant, dice.split());
         long busyUntilUs = startUs + QUIET_US + BUSY_US;
-        PlantFaults faults = new PlantFaults(plant, dice.split(), operator.plan(startUs + QUIET_US, busyUntilUs));
+        PlantFaults faults = new PlantFaults(plant, dice.split(), clients.plan(startUs + QUIET_US, busyUntilUs));
         faults.plan();
-        operator.watch();
+        clients.watch();
         long quietFromUs =
                 plant.history.troubles.stream().mapToLong(Trouble::toUs).reduce(busyUntilUs, Math::max);
         plant.clock.advance(quietFromUs + LAST_REQUEST_US - plant.clock.nowUs());
@@ -62,11 +62,11 @@ public final class WiredSoak {
             plant.clock.advance(SECOND_US);
         }
         plant.history.endUs = plant.clock.nowUs();
-        operator.findDroppedParts();
+        clients.findDroppedParts();
         return faults.count();
     }
 
-    private static boolean hasOutlastedItsBounds(Plant plant) {
+    private static boolean hasOutlastedItsBounds(PlantRun plant) {
         long nowUs = plant.clock.nowUs();
         long lastUs = plant.history.commands.stream()
                 .mapToLong(Command::proposedUs)
@@ -78,7 +78,7 @@ public final class WiredSoak {
         });
     }
 
-    private static void write(Plant plant, Path folder) {
+    private static void write(PlantRun plant, Path folder) {
         try {
             for (Map.Entry<String, String> file : plant.room.files().files().entrySet()) {
                 Path path = folder.resolve("site").resolve(file.getKey());

@@ -26,7 +26,10 @@ public final class HandBackCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DEVICE")
     private String device;
 
-    @Option(names = "--old-gateway-is-off", description = "After a move under a timed hold: the gateway that it was moved from no longer runs, so its points may take commands at once.")
+    @Option(
+            names = "--old-gateway-is-off",
+            description =
+                    "After a move under a timed hold: the gateway that it was moved from no longer runs, so its points may take commands at once.")
     private boolean oldGatewayIsOff;
 
     @Mixin
@@ -56,7 +59,8 @@ public final class HandBackCommand implements Callable<Integer> {
 
     private String text(boolean wasOverridden, String health) {
         if (!wasOverridden) {
-            return device + (oldGatewayIsOff ? " no longer waits for an old gateway, and" : "") + " is not overridden. Its health is " + health + ".";
+            return device + (oldGatewayIsOff ? " no longer waits for an old gateway, and" : "")
+                    + " is not overridden. Its health is " + health + ".";
         }
         return switch (health) {
             case "ok" -> device + " follows its commands again.";

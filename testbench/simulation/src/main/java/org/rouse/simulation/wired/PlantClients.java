@@ -21,7 +21,7 @@ import org.rouse.simulation.equipment.DrivePoint;
 import org.rouse.tuples.Value;
 
 /** The clients of a plant room: they send random commands, watch the list of devices, and hand back a drive that stays overridden. */
-final class Operator {
+final class PlantClients {
     private static final long LOOK_EVERY_US = 1_000_000;
     private static final int LOOKS_BEFORE_HANDING_BACK = 7;
     private static final int DEADLINE_MS = 10_000;
@@ -29,14 +29,14 @@ final class Operator {
     /** A slow drive takes this long over a part. Asking more of it would only show that. */
     private static final long SLOW_PART_US = 10 * DrawnDrive.SLOW_ANSWER_US;
 
-    private final Plant plant;
+    private final PlantRun plant;
     private final Dice dice;
     private final List<String> keys = new ArrayList<>();
     private final Map<String, Integer> looksOverridden = new HashMap<>();
     private final Map<String, String> healths = new HashMap<>();
     private long restUntilUs;
 
-    Operator(Plant plant, Dice dice) {
+    PlantClients(PlantRun plant, Dice dice) {
         this.plant = plant;
         this.dice = dice;
     }
@@ -170,6 +170,6 @@ final class Operator {
     private static Map<String, Double> byPoint(List<TupleData> tuples) {
         return tuples.stream()
                 .map(Protos::tuple)
-                .collect(Collectors.toMap(Plant::point, tuple -> Plant.number(tuple.get(1))));
+                .collect(Collectors.toMap(PlantRun::point, tuple -> PlantRun.number(tuple.get(1))));
     }
 }

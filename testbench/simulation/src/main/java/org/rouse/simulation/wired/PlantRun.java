@@ -34,7 +34,7 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** A plant room at work. It writes what its drives, its damper and its coordinators do into a history, and a story for people. */
-final class Plant implements Recorder {
+final class PlantRun implements Recorder {
     private static final List<Urgency> RANKS = List.of(Urgency.COMFORT, Urgency.NORMAL, Urgency.MANUAL, Urgency.SAFETY);
     private static final long RADIO_WRITE_US = 0;
 
@@ -55,7 +55,7 @@ final class Plant implements Recorder {
     /** The writes that have yet to be read back. A person's change at such a point looks like a drive that is slow to follow. */
     private final Map<PointName, Long> unreadSinceUs = new HashMap<>();
 
-    Plant(PlantRoom room, long seed) {
+    PlantRun(PlantRoom room, long seed) {
         this.room = room;
         SplittableRandom random = new SplittableRandom(seed);
         room.bridges.forEach((host, habits) -> bridges.put(host, new SimulatedBridge(clock, random.split(), habits)));
