@@ -107,6 +107,22 @@ class WiredFanTest {
         assertThat(alarms()).isEmpty();
     }
 
+    @Test
+    void aHoldOnTheWiredFanKeepsTheDamperShutUntilASafetyPutEndsIt() {
+        site.submit("b1", Urgency.COMFORT, "hold b1/fan (\"speed\", 10)");
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20) for 55s");
+        site.pass(3);
+        assertThat(decide(BOTH).getDetail()).contains("the manual hold of client");
+        assertThat(site.moves("b1/damper")).isEmpty();
+        drive.writes.clear();
+
+        site.submit("b1", Urgency.SAFETY, BOTH);
+        site.pass(70);
+
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [800]");
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 100)");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {30, 60})
     void aTimerBeginsAgainWhenTheDriveHasBeenSilent(int silentSeconds) {
