@@ -240,6 +240,27 @@ class InterlockTest {
     }
 
     @Test
+    void aHoldThatIsStillBeingVotedOnAlreadyKeepsATransactionFromWakingItsDevices() {
+        Played played = lab().fault("at: 10s, do: jam, target: device a/fan, for: 200ms")
+                .request(10_000, "hold", MANUAL, lines(HOLD))
+                .request(10_020, "pair", NORMAL, lines(PAIR))
+                .play(20);
+
+        assertThat(played.result("hold").decidedUs()).isGreaterThan(10_200_000L);
+        assertThat(played.lines("a/damper", DeviceLine.Event.LOCK)).isEmpty();
+    }
+
+    @Test
+    void aStageOfOneCommandThatASafetyHoldHasOvertakenKeepsTheNextStageWaiting() {
+        Played played = delayed(lines("put b/damper ('v', 1); then; put a/fan ('v', 80); then; put a/damper ('v', 100)"), NORMAL)
+                .request(5_000, "hold", SAFETY, lines(HOLD))
+                .request(60_000, "release", SAFETY, lines(RELEASE))
+                .play(80);
+
+        assertThat(played.lines("a/damper", DeviceLine.Event.ACT)).singleElement().matches(line -> line.atUs() > 60_000_000);
+    }
+
+    @Test
     void aCommandThatWasBoundBehindAReleaseFallsWithIt() {
         Played played = lab().request(2_000, "hold", MANUAL, lines(HOLD))
                 .fault("at: 9s, do: jam, target: device b/damper, for: 20s")
