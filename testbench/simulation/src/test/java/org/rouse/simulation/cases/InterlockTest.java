@@ -231,7 +231,7 @@ class InterlockTest {
         for (int race = 0; race < 20; race++) {
             long atMs = 2_000 + 8_000L * race;
             stage.request(atMs, "hold-" + race, holder, lines(HOLD))
-                    .request(atMs + 12 * (race - 10), "pair-" + race, user, lines(PAIR))
+                    .request(atMs + 12L * (race - 10), "pair-" + race, user, lines(PAIR))
                     .request(atMs + 2_000, "release-" + race, holder, lines(RELEASE));
         }
         Played played = stage.play(170);
@@ -252,12 +252,16 @@ class InterlockTest {
 
     @Test
     void aStageOfOneCommandThatASafetyHoldHasOvertakenKeepsTheNextStageWaiting() {
-        Played played = delayed(lines("put b/damper ('v', 1); then; put a/fan ('v', 80); then; put a/damper ('v', 100)"), NORMAL)
+        Played played = delayed(
+                        lines("put b/damper ('v', 1); then; put a/fan ('v', 80); then; put a/damper ('v', 100)"),
+                        NORMAL)
                 .request(5_000, "hold", SAFETY, lines(HOLD))
                 .request(60_000, "release", SAFETY, lines(RELEASE))
                 .play(80);
 
-        assertThat(played.lines("a/damper", DeviceLine.Event.ACT)).singleElement().matches(line -> line.atUs() > 60_000_000);
+        assertThat(played.lines("a/damper", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(line -> line.atUs() > 60_000_000);
     }
 
     @Test
