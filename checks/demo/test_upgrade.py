@@ -147,6 +147,35 @@ class UpgradeTest(ClusterCase):
 
         self.assert_each_admitted_once(visitors, "from 0.3.0")
 
+    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
+    def test_firmware_of_the_third_release_is_served_and_its_flash_opens_on_the_new(self):
+        def hold_both(level):
+            lines = "; ".join(f'hold {lamp} ("level", {level}) for 10m' for lamp in ("b1/lamp", "b2/lamp"))
+            return self.rouse("txn", "--wait", lines)["parts"]
+
+        def versions():
+            return {version for building in self.rouse("status")["buildings"] for version in building["radio_versions"]}
+
+        self.write_site(SITE)
+        self.issue(1)
+        self.start_coordinator(1)
+        self.rouse("apply", "site")
+        self.start_gateway("b1/gw")
+        self.launcher = THIRD_RELEASE
+        devices = self.start_devices()
+        self.launcher = ROUSE
+        self.await_joined(6)
+        self.assertEqual(versions(), {"3"})
+        self.assertEqual({part["state"] for part in hold_both(7)}, {"applied"})
+
+        devices.stop()
+        devices = self.start_devices()
+        until("the new firmware to be heard", lambda: versions() == {"4"})
+
+        self.assertEqual(hold_both(8), [{"device": lamp, "state": "applied"} for lamp in ("b1/lamp", "b2/lamp")])
+        self.assertNotIn("restore", devices.text())
+        self.assertTrue(list(self.folder.glob("data/**/epochs")))
+
     @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
     def test_nodes_of_the_second_release_are_refused_until_all_are_upgraded(self):
         self.launcher = SECOND_RELEASE

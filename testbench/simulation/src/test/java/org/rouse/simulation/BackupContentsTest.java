@@ -271,6 +271,24 @@ class BackupContentsTest {
     }
 
     @Test
+    void anAnswerStillSaysThatItsCommandCameAfterItsHold() {
+        String key = shop.submit("hold b1/lamp (\"on\", 1) for 2s; put b2/valve (\"open\", 5)")
+                .getAnswer()
+                .getDecision()
+                .getKey();
+        shop.withoutDevice("b2/valve", 5);
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(shop.ask("b1", ShardRequest.newBuilder().setLookUp(key))
+                        .getAnswer()
+                        .getPartsList())
+                .anyMatch(part -> part.getApart().endsWith("never stood together"));
+    }
+
+    @Test
     void anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff() {
         byte[] older = shop.backUp();
         shop.stepClocks(Duration.ofDays(40));

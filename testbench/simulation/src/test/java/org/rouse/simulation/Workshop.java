@@ -342,6 +342,14 @@ final class Workshop {
     }
 
     /** For long enough to be deposed. No time passes in this call. */
+    /** Jams the device for so long, and then lets it catch up. */
+    void withoutDevice(String device, int seconds) {
+        campus.fault(Target.DEVICE, device, Action.JAM, true);
+        pass(seconds);
+        campus.fault(Target.DEVICE, device, Action.JAM, false);
+        pass(15);
+    }
+
     void pauseLeaderOf(String building) {
         String leader = requireNonNull(campus.leaderOf(building));
         campus.fault(Target.COORDINATOR, leader, Action.PAUSE, true);
