@@ -20,4 +20,7 @@ a new leader [lacked some](bug-failover-hides-noticed-alarms.md), and the client
 **The model.** `AlarmLifeTest` has an alarm's life in twenty lines, with no leaders in it. Forty seeds of sixty steps draw causes, acknowledgements, new readings, failovers, and acknowledgements that
 are lost with their leader, for five sorts of alarm.
 
+**A wrong guess.** A restore or a resume seemed sure to empty the rules' view for a while, and so to close an acknowledged alarm. A wait of 30 s for the devices to join was built against that. A planted bug
+showed that nothing needed it, since a backup has the fired matches and a device's readings outlast its join. Only the wait in the pause itself is left.
+
 **Room left.** Shelving, severity and routes would be further fields of `Alarm`, set by further facts. "Returned to normal" is `cause_ended` already.

@@ -127,7 +127,7 @@ class AlarmLifeTest {
     }
 
     @Test
-    void anAcknowledgementNamesItsTimeAndLastsThroughAPause() {
+    void anAcknowledgementNamesItsTimeAndLastsThroughAPauseInWhichItsRuleIsAway() {
         turnCause(Sort.ALARM_LINE);
         long atUs = campus.clock.wallUs();
         acknowledge(shown(Sort.ALARM_LINE).get(0), "ann");
@@ -135,6 +135,8 @@ class AlarmLifeTest {
                 "a",
                 ShardRequest.newBuilder()
                         .setMend(Mend.newBuilder().setPause(Pause.newBuilder().setBy("bo"))));
+        campus.pass(100);
+        campus.install();
         campus.pass(5_000);
 
         assertThat(shown(Sort.ALARM_LINE)).singleElement().satisfies(alarm -> {

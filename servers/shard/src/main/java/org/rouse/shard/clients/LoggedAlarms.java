@@ -206,19 +206,12 @@ final class LoggedAlarms {
                 || !tenure.plan().namesIn(deviceOrCell).isEmpty();
     }
 
-    /** The rules do not see the plant in a pause, nor afterwards until the devices have joined again. */
-    private boolean areRulesBlind() {
-        return tenure.isPaused()
-                || (tenure.state().epoch().number() > 0
-                        && tenure.steadyUs() - tookOverUs < SOON_US
-                        && tenure.state().roll().stream().anyMatch(device -> device.loggedSample() == 0));
-    }
-
+    /** No cause ends in a pause, where a restore may have brought back only some of the site and its state. */
     private List<Long> endedCauses() {
         List<Alarm> lasting = tenure.state().alarms().all().stream()
                 .filter(RaisedAlarms::lasts)
                 .toList();
-        return lasting.isEmpty() || areRulesBlind()
+        return lasting.isEmpty() || tenure.isPaused()
                 ? List.of()
                 : lasting.stream()
                         .filter(lastingCauses.get().negate())
