@@ -213,6 +213,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         return stood != null && stood.command.tuple == tuple;
     }
 
+    boolean hasShown(long tuple) {
+        return hasTaken(tuple) && !isNotKept();
+    }
+
     private boolean showsCommand(Point point, Command command, Seen seen, boolean moved) {
         Gauge gauge = point.gauge();
         if (gauge.shows(seen.value, command.value)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ import org.rouse.wire.Op;
  * A commit that waits is in RAM alone, since the shard repeats it until it is acknowledged.
  */
 final class Commits {
+    /** How long the disk may keep a timed hold in force. */
+    private static final long DISK_PATIENCE_US = 1_000_000;
+
     private final Equipment equipment;
     private final Loop loop;
     private final Memory memory;
@@ -48,22 +52,28 @@ final class Commits {
     private final Outputs outputs;
     private final Driver driver;
     private final Consumer<GatewayItem.Builder> acknowledge;
+    private final Runnable turn;
 
     private final TreeMap<Long, Part> waiting = new TreeMap<>();
     private final Map<Long, Part> given = new TreeMap<>();
     private final Map<Long, Part> open = new TreeMap<>();
     /** Of the open parts that this process has seen from their beginning. */
     private final Map<Long, PartTimes> times = new TreeMap<>();
-    /** What went with each acknowledgement, for as long as it may have to be repeated. */
-    private final TreeMap<Long, Began> told = new TreeMap<>();
+    /** The parts that this process has acknowledged, with their times, for as long as that may have to be repeated. */
+    private final TreeMap<Long, Optional<Began>> told = new TreeMap<>();
+    /** The open parts from before a start or a join, whose points have yet to be put in line. */
+    private final List<Long> inherited = new ArrayList<>();
 
-    /** The open parts and joins that are on their way to the disk. Nothing of them is written before that. */
-    private final List<List<Op>> unwritten = new ArrayList<>();
-    /** After a start or a join, any part from this number up may be behind the lines that are owed. */
+    /** The open parts and joins that are on their way to the disk. */
+    private final List<Unwritten> unwritten = new ArrayList<>();
+    /** After a start, any part from this number up may be behind the lines that are owed. */
     private long resumedFrom = Long.MAX_VALUE;
 
-    /** Counts the joins, so that what waited for the disk in one does nothing in the next. */
-    private int life;
+    /** The points that a timed hold drove when the last part was given to the voter. */
+    private List<Integer> timed = List.of();
+
+    /** A join has no ops. Its {@code action} tells the outputs of it. */
+    private record Unwritten(List<Op> ops, Runnable action) {}
 
     private record Part(Commit commit, long cameUs, List<Op> ops) {}
 
@@ -76,7 +86,8 @@ final class Commits {
             HoldTimers holdTimers,
             Outputs outputs,
             Driver driver,
-            Consumer<GatewayItem.Builder> acknowledge) {
+            Consumer<GatewayItem.Builder> acknowledge,
+            Runnable turn) {
         this.equipment = equipment;
         this.loop = loop;
         this.memory = memory;
@@ -86,6 +97,7 @@ final class Commits {
         this.outputs = outputs;
         this.driver = driver;
         this.acknowledge = acknowledge;
+        this.turn = turn;
     }
 
     /** False if the part was never locked here. */
@@ -98,11 +110,11 @@ final class Commits {
             }
         } else if (!memory.isOver(number)) {
             return false;
-        } else if (number >= resumedFrom) {
-            open.putIfAbsent(number, new Part(commit, loop.nowUs(), List.of()));
-            countFromItsStart(commit);
-        } else if (!open.containsKey(number)) {
+        } else if (told.containsKey(number)) {
             acknowledge.accept(applied(commit));
+        } else if (open.putIfAbsent(number, new Part(commit, loop.nowUs(), List.of())) == null) {
+            inherited.add(number);
+            countFromItsStart(commit);
         }
         return true;
     }
@@ -112,15 +124,19 @@ final class Commits {
         if (!unwritten.isEmpty()) {
             return false;
         }
+        if (!inherited.isEmpty()) {
+            outputs.expect(command -> inherited.contains(partOf(command.tuple())));
+            inherited.clear();
+        }
         times.values().forEach(each -> each.note(loop.nowUs()));
         if (!outputs.isSettled()) {
             return false;
         }
         told.headMap(memory.floor()).clear();
         open.forEach((number, part) -> {
-            Optional.ofNullable(times.remove(number))
-                    .flatMap(each -> each.began(part.commit, loop.nowUs()))
-                    .ifPresent(began -> told.put(number, began));
+            told.put(
+                    number,
+                    Optional.ofNullable(times.remove(number)).flatMap(each -> each.began(part.commit, loop.nowUs())));
             acknowledge.accept(applied(part.commit).setDeliveredAfterUs(loop.nowUs() - part.cameUs));
         });
         open.clear();
@@ -133,6 +149,7 @@ final class Commits {
         Part part = waiting.pollFirstEntry().getValue();
         Commit commit = part.commit;
         given.put(commit.getNumber(), part);
+        timed = timedHoldsInForce().stream().map(hold -> hold.op().point()).toList();
         Start start = commit.hasStart() ? new Start(commit.getStart().getShared(), () -> ageMs(commit)) : null;
         if (!voter.commit(commit.getNumber(), commit.hasValue() ? Protos.value(commit.getValue()) : null, start)) {
             given.remove(commit.getNumber());
@@ -147,6 +164,9 @@ final class Commits {
             open.put(number, part);
             times.put(number, new PartTimes(number, part.ops, memory, outputs));
             onceOnDisk(part.ops, () -> outputs.command(linesOf(number, part.ops)));
+            if (part.ops.stream().anyMatch(op -> op.writes() && timed.contains(op.point()))) {
+                outrunALateDisk();
+            }
         }
     }
 
@@ -166,18 +186,23 @@ final class Commits {
     }
 
     void joined() {
-        resumedFrom = 0;
         onceOnDisk(List.of(), () -> outputs.resume(wanted(), command -> false));
+    }
+
+    /** Nothing that is under way goes on. */
+    void stop() {
+        open.clear();
     }
 
     /** The device has become blank. */
     void forget() {
-        life++;
         waiting.clear();
         given.clear();
         open.clear();
         times.clear();
         told.clear();
+        inherited.clear();
+        resumedFrom = Long.MAX_VALUE;
         unwritten.clear();
         outputs.forgetWhatIsWanted();
     }
@@ -195,25 +220,64 @@ final class Commits {
 
     /** Ends the holds whose time is up. That is wanted at once, and waits for no disk. */
     void timeHolds() {
-        Map<Integer, Stored> before = new TreeMap<>();
-        memory.holds().all().forEach(hold -> before.computeIfAbsent(hold.op().point(), memory::output));
+        List<Holding> before = timedHoldsInForce();
         holdTimers.tick(this::isUnbegun);
-        before.forEach((point, was) -> {
-            Stored now = memory.output(point);
-            boolean awaitsDisk = unwritten.stream()
-                    .anyMatch(ops -> ops.isEmpty() || ops.stream().anyMatch(op -> op.point() == point));
-            if (!was.equals(now) && !awaitsDisk) {
-                outputs.uncover(point, now == null ? null : command(point, now, !isOpen(partOf(now.id()))));
-                driver.lookAgain();
+        for (Holding hold : before) {
+            if (!memory.holds().all().contains(hold)) {
+                ranOut(hold);
+            }
+        }
+    }
+
+    private void ranOut(Holding hold) {
+        int point = hold.op().point();
+        long number = partOf(hold.id());
+        if (isOpen(number) && !outputs.at(point).hasShown(hold.id())) {
+            // The journal has this with the lapse, since the part may be acknowledged only after a restart.
+            Change.Began noted = memory.began(number);
+            journal.write(new Change.Began(
+                    number, noted == null ? 0 : noted.afterMs(), noted != null && noted.shared(), false, true));
+        }
+        if (unwritten.stream()
+                .noneMatch(each -> each.ops.isEmpty() || each.ops.stream().anyMatch(op -> op.point() == point))) {
+            Stored under = memory.output(point);
+            boolean isALine = under != null && isOpen(partOf(under.id()));
+            outputs.uncover(point, under == null ? null : command(point, under, !isALine));
+            driver.lookAgain();
+            if (isALine) {
+                outrunALateDisk();
+            }
+        }
+    }
+
+    /**
+     * Lets the open part be written without the disk if that is late, since a timed hold would stand until then. The part is committed.
+     * If the gateway dies meanwhile its values look like an override, which ends when the shard repeats the commit.
+     */
+    private void outrunALateDisk() {
+        Set<Long> parts = Set.copyOf(open.keySet());
+        loop.after(DISK_PATIENCE_US, () -> {
+            if (!parts.isEmpty()
+                    && open.keySet().containsAll(parts)
+                    && !(unwritten.isEmpty() && outputs.file().isSaved())) {
+                List.copyOf(unwritten).forEach(this::tellTheOutputs);
+                outputs.outrunTheDisk();
+                turn.run();
             }
         });
+    }
+
+    private List<Holding> timedHoldsInForce() {
+        return memory.holds().all().stream()
+                .filter(hold -> hold.op().lastsMs() > 0 && drives(hold))
+                .toList();
     }
 
     /** The time of a part's holds begins when the equipment has taken one of them, or a pump could run on after its valve has closed. */
     private boolean isUnbegun(Holding hold) {
         long number = partOf(hold.id());
-        List<Holding> driving = memory.holds().all().stream()
-                .filter(each -> partOf(each.id()) == number && each.op().lastsMs() > 0 && drives(each))
+        List<Holding> driving = timedHoldsInForce().stream()
+                .filter(each -> partOf(each.id()) == number)
                 .toList();
         return isOpen(number)
                 && (!unwritten.isEmpty()
@@ -236,10 +300,10 @@ final class Commits {
 
     private GatewayItem.Builder applied(Commit commit) {
         GatewayItem.Builder item = GatewayItem.newBuilder().setApplied(commit.getNumber());
-        Began began = told.get(commit.getNumber());
+        Optional<Began> began = told.getOrDefault(commit.getNumber(), Optional.empty());
         Change.Began noted = memory.began(commit.getNumber());
-        if (began != null) {
-            item.setBegan(began);
+        if (began.isPresent()) {
+            item.setBegan(began.get());
         } else if (noted != null && noted.dropped()) {
             item.getBeganBuilder()
                     .setHoldsMs(noted.afterMs())
@@ -255,7 +319,7 @@ final class Commits {
     }
 
     private boolean isOpen(long number) {
-        return open.containsKey(number) || (resumedFrom > 0 && number >= resumedFrom);
+        return open.containsKey(number) || number >= resumedFrom;
     }
 
     private boolean isNextInTurn() {
@@ -271,15 +335,16 @@ final class Commits {
     }
 
     private void onceOnDisk(List<Op> ops, Runnable action) {
-        int began = life;
-        unwritten.add(ops);
-        journal.afterWrites(() -> {
-            if (life == began) {
-                unwritten.remove(ops);
-                action.run();
-                driver.lookAgain();
-            }
-        });
+        Unwritten change = new Unwritten(ops, action);
+        unwritten.add(change);
+        journal.afterWrites(() -> tellTheOutputs(change));
+    }
+
+    private void tellTheOutputs(Unwritten change) {
+        if (unwritten.remove(change)) {
+            change.action.run();
+            driver.lookAgain();
+        }
     }
 
     /** The last line at a point stands for the top of its priority array. An earlier {@code put} there is written on the way. */

@@ -128,6 +128,14 @@ final class Driver {
         return batches.stream().allMatch(batch -> batch.answeredIn > after);
     }
 
+    /** The readings that vouch for these points were all taken after this time. */
+    long readSinceUs(Collection<Integer> points) {
+        return plan.vouchingFor(points).stream()
+                .mapToLong(batch -> batch.readSinceUs)
+                .min()
+                .orElseThrow();
+    }
+
     void stop() {
         stopped = true;
         port.close();
@@ -236,7 +244,7 @@ final class Driver {
                         point -> plan.of(point).readIn > Math.max(lastWrite, staleUpTo),
                         signals.readIn()),
                 new Reconciler.Permits(
-                        !signals.isLocal() && lease.isHeld() && outputs.file().isSaved(),
+                        !signals.isLocal() && lease.isHeld() && outputs.diskPermitsLines(),
                         !signals.isLocal() && lease.permitsEndOfHold()),
                 nowUs);
     }
@@ -293,6 +301,7 @@ final class Driver {
         long beforeUs = plan.read(batch, request, loop.nowUs());
         long unwatchedUs = plan.unwatchedUs(loop.nowUs());
         boolean isLate = unwatchedUs - beforeUs > ReadPlan.LONGEST_UNREAD_US;
+        batch.readSinceUs = askedUs;
         readings.putAll(values);
         untold.putAll(values);
         boolean isAlone = outputs.saw(values, loop.nowUs(), request, afterSilence);

@@ -50,6 +50,7 @@ final class Outputs {
     /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
     private boolean adopting;
 
+    private boolean outrunsTheDisk;
     private @Nullable List<KnownOutput> known;
 
     /** One line of a part. */
@@ -159,7 +160,25 @@ final class Outputs {
         }
     }
 
+    /** Puts in line the points that want such a command, so that they are seen to show it. */
+    void expect(Predicate<Command> which) {
+        putInLine(all.keySet().stream()
+                .filter(point ->
+                        Optional.ofNullable(at(point).wanted()).filter(which).isPresent())
+                .toList());
+    }
+
+    /** The lines that are owed now need not wait for the disk. */
+    void outrunTheDisk() {
+        outrunsTheDisk = !lines.isEmpty();
+    }
+
+    boolean diskPermitsLines() {
+        return outrunsTheDisk || file.isSaved();
+    }
+
     void confirm() {
+        outrunsTheDisk = false;
         lines.clear();
         commanded.clear();
     }

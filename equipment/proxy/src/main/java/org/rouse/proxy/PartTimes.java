@@ -38,16 +38,11 @@ final class PartTimes {
     /** At each turn, once the outputs have been told of the part. */
     void note(long nowUs) {
         heldUs.replaceAll((hold, sinceUs) -> {
-            if (!memory.holds().all().contains(hold)) {
-                return sinceUs;
-            }
-            Actuator output = outputs.at(hold.op().point());
-            boolean isCovered = !hold.tuple().equals(memory.output(hold.op().point()));
-            if (!isCovered && output.isNotKept()) {
-                return NOT_YET;
-            }
-            boolean hasIt = isCovered || output.hasTaken(hold.id()) || output.state() instanceof Actuator.Taken;
-            return hasIt ? Math.min(sinceUs, nowUs) : sinceUs;
+            boolean isCovered = memory.holds().all().contains(hold)
+                    && !hold.tuple().equals(memory.output(hold.op().point()));
+            return (isCovered || outputs.at(hold.op().point()).hasTaken(hold.id()))
+                    ? Math.min(sinceUs, nowUs)
+                    : sinceUs;
         });
         if (commanded.stream().noneMatch(outputs.unsettled()::containsKey)) {
             commandedUs = Math.min(commandedUs, nowUs);
@@ -57,7 +52,7 @@ final class PartTimes {
     /** Once all of the part stands or has run out. Empty if there is nothing to tell. */
     Optional<Began> began(Commit commit, long nowUs) {
         Change.Began noted = memory.began(commit.getNumber());
-        boolean dropped = heldUs.containsValue(NOT_YET) || (noted != null && noted.dropped());
+        boolean dropped = noted != null && noted.dropped();
         if (!commit.hasStart() && !dropped) {
             return Optional.empty();
         }

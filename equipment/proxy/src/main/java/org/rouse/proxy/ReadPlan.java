@@ -45,6 +45,7 @@ final class ReadPlan {
 
         long answeredIn;
         long readIn;
+        long readSinceUs = LONG_AGO;
 
         @Nullable
         String refusal;

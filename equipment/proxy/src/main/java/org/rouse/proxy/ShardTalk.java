@@ -1,7 +1,9 @@
 package org.rouse.proxy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ final class ShardTalk {
     private final SamplePacer.Share share;
     private final Consumer<GatewayItem.Builder> shard;
     private final Set<Long> toVote = new TreeSet<>();
+    private final Map<Long, Waited> waits = new HashMap<>();
     private final List<Vote.Builder> declined = new ArrayList<>();
     private final List<GatewayItem.Builder> toAcknowledge = new ArrayList<>();
 
@@ -56,6 +59,8 @@ final class ShardTalk {
     private boolean toldSilent;
     private boolean answered;
 
+    private record Waited(int ask, int ms) {}
+
     ShardTalk(
             WiredBoard board,
             Memory memory,
@@ -75,6 +80,7 @@ final class ShardTalk {
     }
 
     void startOver() {
+        waits.clear();
         repeatUs = 0;
         reported = 0;
         toldSilent &= !driver.isSilent();
@@ -116,6 +122,12 @@ final class ShardTalk {
 
     void vote(long number) {
         toVote.add(number);
+    }
+
+    /** The readings were taken at least {@code waitedMs} after the prepare came, so a wait for the line ages no vote. */
+    void vote(Prepare prepare, long waitedMs) {
+        waits.put(prepare.getNumber(), new Waited(prepare.getAsk(), (int) Math.min(waitedMs, Integer.MAX_VALUE)));
+        vote(prepare.getNumber());
     }
 
     void decline(Prepare prepare, Uplink.Answer answer) {
@@ -184,10 +196,13 @@ final class ShardTalk {
             Lock lock = memory.lock(number);
             if (lock != null && lock.basis() instanceof Lock.Asked asked) {
                 Vote.Answer answer = lock.withdrawn() ? Vote.Answer.WITHDRAWN : Vote.Answer.OK;
-                items.add(item().setVote(vote(number, answer, asked.ask(), lock.sample())));
+                Waited waited = waits.remove(number);
+                items.add(item().setVote(vote(number, answer, asked.ask(), lock.sample())
+                        .setWaitedMs((waited != null && waited.ask == asked.ask()) ? waited.ms : 0)));
             }
         }
         declined.forEach(vote -> items.add(item().setVote(vote)));
+        waits.clear();
         toVote.clear();
         declined.clear();
     }

@@ -73,7 +73,7 @@ final class WiredDevice {
     private long complainUs = Long.MIN_VALUE;
     private Loop.@Nullable Timer holdTimer;
 
-    private record Asked(Prepare prepare, long afterRequest) {
+    private record Asked(Prepare prepare, long cameUs, long afterRequest) {
         List<Integer> points() {
             return prepare.getOpsList().stream().map(DeviceOp::getPoint).toList();
         }
@@ -105,7 +105,17 @@ final class WiredDevice {
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
         talk = new ShardTalk(board, memory, journal, sampler, driver, share, shard);
-        commits = new Commits(equipment, loop, memory, journal, voter, holdTimers, outputs, driver, talk::acknowledge);
+        commits = new Commits(
+                equipment,
+                loop,
+                memory,
+                journal,
+                voter,
+                holdTimers,
+                outputs,
+                driver,
+                talk::acknowledge,
+                () -> turn(() -> {}));
         nonce = random.nextLong();
     }
 
@@ -158,6 +168,7 @@ final class WiredDevice {
     }
 
     void stop() {
+        commits.stop();
         driver.stop();
         store.close();
         cancelHoldTimer();
@@ -169,7 +180,7 @@ final class WiredDevice {
             case PREPARE -> {
                 Prepare prepare = item.getPrepare();
                 if (!prepare.getTentative() && asked.size() < MOST_ASKED) {
-                    Asked part = new Asked(prepare, driver.requestsBegun());
+                    Asked part = new Asked(prepare, loop.nowUs(), driver.requestsBegun());
                     asked.put(prepare.getNumber(), part);
                     driver.lookAt(part.points(), part.afterRequest);
                 }
@@ -255,7 +266,7 @@ final class WiredDevice {
         sampler.fitnessChanged();
         // While a write is owed the equipment is not yet as the bag says, so only a refusal can be given.
         if (driver.answers() && (!(outputs.isBusy() || commits.isBusy()) || !board.isFit())) {
-            asked.values().removeIf(part -> driver.lookAt(part.points(), part.afterRequest) && judge(part.prepare));
+            asked.values().removeIf(part -> driver.lookAt(part.points(), part.afterRequest) && judge(part));
         }
     }
 
@@ -274,7 +285,8 @@ final class WiredDevice {
     }
 
     /** False if it is to be judged again. */
-    private boolean judge(Prepare prepare) {
+    private boolean judge(Asked part) {
+        Prepare prepare = part.prepare;
         List<Op> ops = Translation.ops(prepare.getOpsList());
         Verdict verdict = readsWhatCannotStand(ops)
                 ? new Verdict.Declined(Answer.NOK)
@@ -285,7 +297,7 @@ final class WiredDevice {
             }
             talk.decline(prepare, declined.answer());
         } else {
-            talk.vote(prepare.getNumber());
+            talk.vote(prepare, Math.max(0, driver.readSinceUs(part.points()) - part.cameUs) / Uptime.MS);
         }
         return true;
     }

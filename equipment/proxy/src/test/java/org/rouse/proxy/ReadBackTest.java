@@ -10,9 +10,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.proxy.Equipment.Reading;
+import org.rouse.tuples.DeviceTupleIds;
 
 /** Registers that do not read back just what they were written. */
 class ReadBackTest {
@@ -36,6 +38,39 @@ class ReadBackTest {
 
         assertThat(rig.member.getOverridden()).isFalse();
         assertThat(rig.writes).containsExactly("speed 81");
+    }
+
+    @Test
+    void aPartThatTheDriveDidNotKeepIsNotAcknowledgedByAGatewayThatHasLostItsFiles() {
+        rig.ceiling = 60;
+        long part = rig.perform(put(SPEED, 90));
+        rig.pass(3_000);
+        rig.snapshot[SPEED] = 90;
+        rig.snapshotTuples[SPEED] = DeviceTupleIds.put(part, 0);
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(2_000);
+        rig.commit(part);
+        rig.pass(2_000);
+
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @Test
+    void aVoteSaysHowLongItWaitedForTheRequestBeforeIts() {
+        rig.answers = false;
+        rig.pass(100);
+        rig.answers = true;
+        rig.prepare(put(SPEED, 1));
+        rig.pass(1_500);
+
+        assertThat(rig.said.stream()
+                        .filter(GatewayItem::hasVote)
+                        .findFirst()
+                        .orElseThrow()
+                        .getVote()
+                        .getWaitedMs())
+                .isBetween(500, 1_000);
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.rouse.proxy.WiredRig.put;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Began;
 
@@ -102,6 +103,42 @@ class TimedHoldsTest {
         assertThat(rig.registers[SPEED]).isEqualTo(80);
         assertThat(rig.writes).containsOnlyOnce("speed 20");
         assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "7, false", "7, true"})
+    void aPartThatReplacesATimedHoldIsWrittenThoughTheDiskHangsUnderIt(int hangsAfterMs, boolean gatewayDies) {
+        rig.perform(hold(SPEED, 20, 3_000));
+        long part = rig.prepare(put(RUN, 1), hold(SPEED, 50, 0));
+        rig.commit(part);
+        rig.pass(hangsAfterMs);
+        rig.diskHangs = true;
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly("speed 20", "run 1", "speed 50");
+        assertThat(rig.isApplied(part)).isFalse();
+
+        rig.diskHangs = false;
+        if (gatewayDies) {
+            rig.restart();
+        }
+        rig.pass(5_000);
+
+        assertThat(rig.writes).hasSize(3);
+        assertThat(rig.isApplied(part)).isTrue();
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 5_000})
+    void aHoldThatWasNeverWrittenIsDroppedThoughTheGatewayRestartsBeforeOrAfterItsEnd(int afterMs) {
+        rig.refusesWrites = true;
+        long part = rig.start(true, hold(SPEED, 100, 2_000), put(RUN, 1));
+        rig.pass(afterMs);
+        rig.refusesWrites = false;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertThat(rig.acknowledgement(part).getBegan().getDropped()).isTrue();
     }
 
     @Test

@@ -97,6 +97,8 @@ final class WiredRig {
     /** What the shard would give a device that joins. */
     final long[] snapshot = new long[2];
 
+    final long[] snapshotTuples = {DeviceTupleIds.initial(RUN), DeviceTupleIds.initial(SPEED)};
+
     final Member.Builder member = Member.newBuilder().setFloor(1).setLeased(true);
     boolean grantsLeases = true;
     byte[] flash = new byte[Board.FLASH_BYTES];
@@ -305,7 +307,7 @@ final class WiredRig {
         for (int point : List.of(RUN, SPEED)) {
             welcome.addTuplesBuilder()
                     .setPoint(point)
-                    .setId(DeviceTupleIds.initial(point))
+                    .setId(snapshotTuples[point])
                     .setValue(Protos.data(Value.of(snapshot[point])));
         }
         tell(ShardItem.newBuilder().setWelcome(welcome));

@@ -21,6 +21,8 @@ import org.rouse.simulation.wired.PlantHistory.Verb;
 final class Commanded {
     /** A hold may end this much early, for clocks that drift and times that are rounded. */
     private static final long EARLY_US = 100_000;
+    /** A device on the radio knows its stage's start only to within this. */
+    private static final long RADIO_EARLY_US = 400_000;
     /** Beyond the time that its line takes, a hold may end this much late. */
     private static final long LATE_US = 1_500_000;
 
@@ -112,7 +114,9 @@ final class Commanded {
                 .filter(trouble ->
                         trouble.kind() == Trouble.Kind.WIPE && trouble.toUs() + calm.boundUs() >= hold.proposedUs())
                 .mapToLong(Trouble::fromUs)
-                .reduce(hold.proposedUs() + hold.lastsUs() - EARLY_US, Math::min);
+                .reduce(
+                        hold.proposedUs() + hold.lastsUs() - EARLY_US - (output.writeUs() == 0 ? RADIO_EARLY_US : 0),
+                        Math::min);
     }
 
     private long latestEndUs(Command hold) {

@@ -30,7 +30,7 @@ final class DrawnDrive {
     final int unit;
     final Habits habits;
     final List<DrivePoint> points = new ArrayList<>();
-    /** Of its outputs of numbers. Its booleans begin as false. */
+    /** Of its outputs of numbers. It is near no command, or an ignored write would look like a rounded one. Its booleans begin as false. */
     final double initial;
 
     private final Dice dice;
@@ -50,7 +50,7 @@ final class DrawnDrive {
                 (dice.chance(0.2) && !isSlow) ? 4 : 125,
                 isSlow ? SLOW_ANSWER_US : dice.pick(List.of(2_000L, 10_000L, 25_000L)));
         isFunctionTold = habits.writes() != Writes.ANY && dice.chance(0.3);
-        initial = dice.pick(List.of(0.0, 20.0));
+        initial = dice.pick(List.of(0.0, 25.0));
         addNumber("speed");
         if (dice.chance(0.4)) {
             addNumber("setpoint");

@@ -118,6 +118,7 @@ final class OutputJudge {
             if (!takeover.device().equals(device)
                     || !(takeover.point() == null
                             || takeover.point().equals(output.name().point()))
+                    || precedesTheInitialValue(takeover)
                     || mayPassForARestart(takeover)) {
                 continue;
             }
@@ -143,6 +144,12 @@ final class OutputJudge {
                 }
             }
         }
+    }
+
+    /** A device that joins for the first time is written its initial values, whatever it stands at. */
+    private boolean precedesTheInitialValue(Takeover takeover) {
+        return takeover.point() != null
+                && moves.stream().noneMatch(move -> move.write() != null && move.atUs() <= takeover.beganUs());
     }
 
     /** A point that changes while a commit to it is open and the drive is unwatched is written once more, as docs/modbus.md says. */

@@ -108,6 +108,6 @@ final class PlantHistory {
     /** A device as the API listed it. */
     record Showing(String device, long atUs, String health, Map<String, Double> tuples, Map<String, Double> standing) {}
 
-    /** A transaction aborted because this device could not be reached. */
-    record Unreached(String device, long begunUs, long atUs) {}
+    /** A transaction aborted because this device could not be reached, or its deadline came as it {@code awaitedAVote}. */
+    record Unreached(String device, long begunUs, long atUs, boolean awaitedAVote) {}
 }

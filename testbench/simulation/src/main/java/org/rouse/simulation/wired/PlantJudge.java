@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.rouse.simulation.wired.PlantHistory.Part;
 import org.rouse.simulation.wired.PlantHistory.PointName;
 import org.rouse.simulation.wired.PlantHistory.Showing;
@@ -14,9 +15,12 @@ import org.rouse.simulation.wired.PlantHistory.Trouble;
 
 /** Judges a whole history: each output by {@link OutputJudge}, and here what is said of each device. */
 final class PlantJudge {
+    private static final long RADIO_VOTE_US = 500_000;
+
     private final PlantHistory history;
     private final String device;
     private final Calm calm;
+    private final long voteUs;
     private final List<Showing> showings;
     private final List<String> findings;
 
@@ -24,6 +28,7 @@ final class PlantJudge {
         this.history = history;
         this.device = device;
         this.findings = findings;
+        voteUs = writeUs + RADIO_VOTE_US;
         calm = new Calm(history, device, writeUs);
         showings = history.showings.stream()
                 .filter(showing -> showing.device().equals(device))
@@ -92,7 +97,8 @@ final class PlantJudge {
         history.unreached.stream()
                 .filter(abort -> abort.device().equals(device)
                         && calm.isWholeAt(abort.begunUs())
-                        && calm.isWholeAt(abort.atUs()))
+                        && calm.isWholeAt(abort.atUs())
+                        && !wasJustAsked(abort))
                 .findFirst()
                 .ifPresent(
                         abort -> find("sound-is-served", abort.atUs(), "was called unreachable, and nothing ailed it"));
@@ -101,6 +107,15 @@ final class PlantJudge {
                 .findFirst()
                 .ifPresent(showing -> find(
                         "sound-is-served", showing.atUs(), "showed " + showing.health() + ", and nothing ailed it"));
+    }
+
+    /** A transaction that has waited for a hold or a lock until nearly its deadline blames the device that it has only just asked. */
+    private boolean wasJustAsked(PlantHistory.Unreached abort) {
+        return abort.awaitedAVote()
+                && LongStream.concat(
+                                history.moves.stream().mapToLong(PlantHistory.Move::atUs),
+                                history.commands.stream().mapToLong(PlantHistory.Command::proposedUs))
+                        .anyMatch(atUs -> Math.abs(atUs - abort.atUs()) <= voteUs);
     }
 
     private void everyPartEnds() {

@@ -163,7 +163,11 @@ final class PlantRun implements Recorder {
             aborts++;
         }
         if (decision.getReason() == Reason.UNREACHABLE) {
-            history.unreached.add(new PlantHistory.Unreached(decision.getBag(), decision.getBegunUs(), clock.nowUs()));
+            history.unreached.add(new PlantHistory.Unreached(
+                    decision.getBag(),
+                    decision.getBegunUs(),
+                    clock.nowUs(),
+                    decision.getDetail().contains("has not voted")));
         }
         for (Op op : decision.getOpsList()) {
             if (op.getStage() == 0 && List.of(Verb.PUT, Verb.HOLD, Verb.RELEASE).contains(op.getVerb())) {

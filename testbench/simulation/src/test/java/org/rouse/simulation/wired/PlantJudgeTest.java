@@ -191,7 +191,7 @@ class PlantJudgeTest {
     @Test
     void aDriveThatIsUnreachableForItsNeighboursFaultIsIllegal() {
         history.troubles.add(new Trouble(Kind.OUTAGE, "neighbour", 0, us(100)));
-        history.unreached.add(new PlantHistory.Unreached(FAN, us(30), us(35)));
+        history.unreached.add(new PlantHistory.Unreached(FAN, us(30), us(35), true));
 
         assertThat(broken()).containsExactly("sound-is-served");
     }
