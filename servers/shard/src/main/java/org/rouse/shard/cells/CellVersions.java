@@ -23,7 +23,6 @@ final class CellVersions {
     private static final int MOST_RELEASE_CHARS = 40;
 
     private final Map<String, String> releases = new HashMap<>();
-    private final Map<String, Integer> newestVersions = new HashMap<>();
     private final Map<String, Long> outdatedSinceUs = new TreeMap<>();
     private final Map<Integer, Integer> radioVersions = new HashMap<>();
     private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
@@ -65,7 +64,6 @@ final class CellVersions {
             if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
                 releases.put(gateway, release);
             }
-            newestVersions.put(gateway, message.getNewestVersion());
             if (Release.worksBeside(message.getNewestVersion())) {
                 outdatedSinceUs.remove(gateway);
             } else {
@@ -73,11 +71,6 @@ final class CellVersions {
             }
         }
         return !outdatedSinceUs.containsKey(gateway);
-    }
-
-    /** False for a gateway that has not been heard. */
-    boolean knows(String gateway, int clusterVersion) {
-        return newestVersions.getOrDefault(gateway, 0) >= clusterVersion;
     }
 
     void deviceSpeaks(int address, int version, long wallUs) {
@@ -98,7 +91,6 @@ final class CellVersions {
     void keepOnly(CellSpec cell, Set<Integer> addresses) {
         List<String> gateways = List.of(cell.getGateway(), cell.getBackup());
         releases.keySet().retainAll(gateways);
-        newestVersions.keySet().retainAll(gateways);
         outdatedSinceUs.keySet().retainAll(gateways);
         radioVersions.keySet().retainAll(addresses);
         devicesByVersion.clear();

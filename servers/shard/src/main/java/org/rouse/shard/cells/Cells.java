@@ -159,12 +159,6 @@ public final class Cells {
         return cell == null ? 0 : cell.versions.radioVersion(device.getAddress());
     }
 
-    /** Whether the device's gateway and its backup have both said that their release knows this cluster version. */
-    public boolean gatewaysKnow(DeviceSpec device, int clusterVersion) {
-        CellSession cell = cells.get(device.getCell());
-        return cell != null && cell.gateways().stream().allMatch(each -> cell.versions.knows(each, clusterVersion));
-    }
-
     public void describeVersions(ShardStatus.Builder status) {
         cells.values().forEach(cell -> cell.describeVersions(status));
     }

@@ -1,14 +1,18 @@
 package org.rouse.cli.asking;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.client.Device;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
+import org.rouse.client.Status;
 
-/** The devices of the site in force, page by page. */
+/** The devices of the site in force, a building at a time. A page of all buildings would ask each of them for a page of its own. */
 public final class AllDevices {
     private static final int PAGE = 1_000;
 
@@ -16,25 +20,41 @@ public final class AllDevices {
 
     /** In order of name. It fails if a building does not answer. */
     public static List<Device> of(RouseClient client) {
-        return in(null, client);
+        return buildings(client.status())
+                .flatMap(building -> in(building, client).stream())
+                .sorted(Comparator.comparing(Device::name))
+                .toList();
     }
 
-    /** The same of one building, unless that is null. */
-    public static List<Device> in(@Nullable String building, RouseClient client) {
+    /** The same of one building. */
+    public static List<Device> in(String building, RouseClient client) {
         List<Device> devices = new ArrayList<>();
-        Rows<Device> page;
-        do {
-            page = client.devices(
-                    building,
-                    devices.isEmpty() ? "" : devices.get(devices.size() - 1).name(),
-                    PAGE,
-                    null);
-            if (!page.missing().isEmpty()) {
-                throw Exit.failed(
-                        "no leader of " + String.join(", ", page.missing()) + " has listed its devices; ask again");
-            }
-            devices.addAll(page.rows());
-        } while (page.more());
+        if (!list(building, client, devices::add)) {
+            throw Exit.failed("no leader of " + building + " has listed its devices; ask again");
+        }
         return devices;
+    }
+
+    /** Leaves out what a building does not tell. */
+    public static void forEachListed(Status status, RouseClient client, Consumer<Device> each) {
+        buildings(status).forEach(building -> list(building, client, each));
+    }
+
+    private static Stream<String> buildings(Status status) {
+        List<String> former = Objects.requireNonNullElse(status.formerBuildings(), List.of());
+        return status.buildings().stream().map(Status.Building::name).filter(name -> !former.contains(name));
+    }
+
+    /** False if the building did not answer. */
+    private static boolean list(String building, RouseClient client, Consumer<Device> each) {
+        String after = "";
+        while (true) {
+            Rows<Device> page = client.devices(building, after, PAGE, null);
+            page.rows().forEach(each);
+            if (!page.more() || !page.missing().isEmpty()) {
+                return page.missing().isEmpty();
+            }
+            after = page.rows().get(page.rows().size() - 1).name();
+        }
     }
 }

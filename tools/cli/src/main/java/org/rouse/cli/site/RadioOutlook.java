@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rouse.cli.asking.AllDevices;
 import org.rouse.client.RouseClient;
-import org.rouse.client.Rows;
 import org.rouse.client.Status;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.RadioPath;
@@ -25,7 +25,6 @@ import org.rouse.site.SiteDevice;
  * its cell is taken to be as far away as the middle one of those that are there now.
  */
 record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Worry> crowdedCells) {
-    private static final int PAGE = 1_000;
 
     /** Other rules than {@code safety} ones are looked at from this many devices on. */
     private static final int WIDE = 16;
@@ -49,7 +48,7 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
                 .filter(rule -> rule.priority() == Priority.SAFETY
                         || site.devicesOf(rule).size() >= WIDE)
                 .toList();
-        Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(client);
+        Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(status, client);
         List<Worry> tooSlow = new ArrayList<>();
         List<Worry> tooWide = new ArrayList<>();
         for (Rule rule : rules) {
@@ -89,24 +88,20 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
                 .toList();
     }
 
-    private static Map<String, Paths> paths(RouseClient client) {
+    private static Map<String, Paths> paths(Status status, RouseClient client) {
         Map<String, Map<String, RadioPath>> byCell = new HashMap<>();
-        for (String after = ""; after != null; ) {
-            Rows<org.rouse.client.Device> page = client.devices(null, after, PAGE, null);
-            for (org.rouse.client.Device device : page.rows()) {
-                if (device.hops() > 0) {
-                    byCell.computeIfAbsent(device.cell(), any -> new HashMap<>())
-                            .put(
-                                    device.name(),
-                                    RadioPath.newBuilder()
-                                            .setHops(device.hops())
-                                            .setLossPercent(device.lossPercent())
-                                            .setSlowerPercent(device.slowerPercent())
-                                            .build());
-                }
+        AllDevices.forEachListed(status, client, device -> {
+            if (device.hops() > 0) {
+                byCell.computeIfAbsent(device.cell(), any -> new HashMap<>())
+                        .put(
+                                device.name(),
+                                RadioPath.newBuilder()
+                                        .setHops(device.hops())
+                                        .setLossPercent(device.lossPercent())
+                                        .setSlowerPercent(device.slowerPercent())
+                                        .build());
             }
-            after = page.more() ? page.rows().get(page.rows().size() - 1).name() : null;
-        }
+        });
         return byCell.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, cell -> Paths.of(cell.getValue())));
     }
