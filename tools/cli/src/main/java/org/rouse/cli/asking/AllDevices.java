@@ -20,17 +20,26 @@ public final class AllDevices {
 
     /** In order of name. It fails if a building does not answer. */
     public static List<Device> of(RouseClient client) {
-        return buildings(client.status())
+        Rows<Device> first = client.devices(null, "", 1, null);
+        if (!first.missing().isEmpty()) {
+            throw unlisted(String.join(", ", first.missing()));
+        }
+        List<Device> devices = buildings(client.status())
                 .flatMap(building -> in(building, client).stream())
                 .sorted(Comparator.comparing(Device::name))
                 .toList();
+        // The status may have come from a node that has yet to hear of a building.
+        if (devices.size() != first.total()) {
+            throw Exit.failed("the site changed while its devices were listed; ask again");
+        }
+        return devices;
     }
 
     /** The same of one building. */
     public static List<Device> in(String building, RouseClient client) {
         List<Device> devices = new ArrayList<>();
         if (!list(building, client, devices::add)) {
-            throw Exit.failed("no leader of " + building + " has listed its devices; ask again");
+            throw unlisted(building);
         }
         return devices;
     }
@@ -38,6 +47,10 @@ public final class AllDevices {
     /** Leaves out what a building does not tell. */
     public static void forEachListed(Status status, RouseClient client, Consumer<Device> each) {
         buildings(status).forEach(building -> list(building, client, each));
+    }
+
+    private static RuntimeException unlisted(String buildings) {
+        return Exit.failed("no leader of " + buildings + " has listed its devices; ask again");
     }
 
     private static Stream<String> buildings(Status status) {
