@@ -80,6 +80,13 @@ class ConsoleStatesTest(unittest.TestCase):
     def stop_the_pages_clock(self):
         self.browser.evaluate("void (at => { performance.now = () => at; })(performance.now())")
 
+    def test_a_drive_that_stands_elsewhere_is_shown_beside_its_command(self):
+        fan = {"name": "b1/fan", "cell": "b1/gw", "health": "override", "locks": 0, "pending": 0, "sampled_us": 1, "holds": [],
+               "tuples": [["speed", 20], ["run", True]], "outputs": [["speed", 80], ["run", True]],
+               "standing": [["speed", 0], ["run", True]]}
+        self.server.answers["devices"] = page([fan])
+        self.show("devices", r'\("speed", 0\) but commanded \("speed", 80\) \("run", true\)')
+
     def test_on_a_phone_a_tap_does_not_acknowledge_an_alarm_that_has_just_slid_under_it(self):
         self.browser.emulate("setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)
         self.addCleanup(self.browser.emulate, "clearDeviceMetricsOverride")

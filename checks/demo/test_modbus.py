@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from by_hand import ClusterCase, kill, type_in
-from campus import ROOT, until
+from campus import MOSQUITTO, ROOT, until
 from ports import free_port
 
 EXAMPLE = ROOT / "examples/wired-fan"
@@ -37,6 +37,12 @@ class ModbusTest(ClusterCase):
         kill(self.drive)
         self.await_health(FAN, "silent")
         self.drive = self.start_drive(*options)
+
+    def listen_on_mqtt(self):
+        port = str(free_port())
+        self.start("broker", MOSQUITTO, "-p", port).printed("running")
+        self.start("bridge", self.launcher, "mqtt", f"mqtt://127.0.0.1:{port}")
+        return self.start("heard", "mosquitto_sub", "-h", "127.0.0.1", "-p", port, "-t", f"rouse/readings/{FAN}")
 
     def writes(self):
         return re.findall("^(?:holding|coil) .*", self.drive.text(), re.MULTILINE)
@@ -112,12 +118,15 @@ class ModbusTest(ClusterCase):
         self.drive.printed("holding 1 800\ncoil 0 1")
         self.settle()
 
+        heard = self.listen_on_mqtt()
         self.restart_drive()
         self.await_health(FAN, "override")
+        heard.printed(r'"health":"override","values":{[^}]*"speed":80[^}]*},"standing":{"run":false,"speed":0}')
         until("rd to show where the fan stands", lambda: 'stands at ("speed", 0)' in self.run_rouse("rd", FAN).stdout)
         self.assertEqual(self.writes(), [])
         self.assertEqual(self.run_rouse("hand-back", FAN).returncode, 0)
         self.drive.printed("holding 1 800\ncoil 0 1")
+        heard.printed(r'"speed":0}[\s\S]*"standing":{"run":true,"speed":80}')
 
         points = self.folder / "site/points.csv"
         points.write_text(points.read_text().replace("word_order", "word_order,signal")

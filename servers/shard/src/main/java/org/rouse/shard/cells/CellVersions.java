@@ -43,14 +43,16 @@ final class CellVersions {
                                 Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), device.getModbus())));
         if (members.stream().anyMatch(device -> device.getCell().equals(gateway))) {
             long sinceUs = withheld == null ? wallUs : withheld.getSinceUs();
-            withheld = requireNonNull(byReadable.get(false)).stream()
+            List<DeviceSpec> unreadable = requireNonNull(byReadable.get(false));
+            withheld = unreadable.stream()
                     .findFirst()
                     .map(device -> Alarm.newBuilder()
                             .setKind("outdated")
                             .setSubject(device.getName())
                             .setSinceUs(sinceUs)
-                            .setText("its rows use columns that the release of " + gateway
-                                    + " would misread, so it takes no part; upgrade that gateway")
+                            .setText("the release of " + gateway + " would misread its rows, so it takes no part"
+                                    + (unreadable.size() > 1 ? ", nor do " + (unreadable.size() - 1) + " more" : "")
+                                    + "; upgrade that gateway")
                             .build())
                     .orElse(null);
         }

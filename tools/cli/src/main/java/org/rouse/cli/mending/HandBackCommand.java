@@ -21,6 +21,9 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class HandBackCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
+    /** Equipment shows ok from the order on, and override again if it then does not keep what it is written. */
+    private static final Duration WRITE_AND_READ_BACK = Duration.ofSeconds(3);
+
     private static final long LOOK_EVERY_MS = 200;
 
     @Parameters(paramLabel = "DEVICE")
@@ -42,15 +45,25 @@ public final class HandBackCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         RouseClient client = cluster.client();
         boolean wasOverridden = client.handBack(device, oldGatewayIsOff);
-        long untilNs = System.nanoTime() + PATIENCE.toNanos();
-        while (wasOverridden && !health(client).equals("ok") && System.nanoTime() < untilNs) {
-            Thread.sleep(LOOK_EVERY_MS);
-        }
-        String health = health(client);
+        String health = wasOverridden ? settledHealth(client) : health(client);
         output.result(
                 Map.of("device", device, "was_overridden", wasOverridden, "health", health),
                 () -> text(wasOverridden, health));
         return wasOverridden && !health.equals("ok") ? Exit.FAILED : Exit.FINE;
+    }
+
+    private String settledHealth(RouseClient client) throws InterruptedException {
+        long startNs = System.nanoTime();
+        long troubledNs = startNs;
+        while (true) {
+            String health = health(client);
+            long nowNs = System.nanoTime();
+            troubledNs = health.equals("ok") ? troubledNs : nowNs;
+            if (nowNs - troubledNs > WRITE_AND_READ_BACK.toNanos() || troubledNs - startNs > PATIENCE.toNanos()) {
+                return health;
+            }
+            Thread.sleep(LOOK_EVERY_MS);
+        }
     }
 
     private String health(RouseClient client) {
