@@ -31,6 +31,7 @@ import org.rouse.shard.firing.ClockBag;
 import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.firing.HealthBag;
+import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.home.FollowUps;
 import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
@@ -127,13 +128,14 @@ final class ShardLeader {
         participant = new Participant(tenure, peers, cells);
         home = new Home(tenure, peers, participant, cells);
 
-        firings = new Firings(tenure, home, random);
+        Watermarks watermarks = new Watermarks(tenure, cells);
+        firings = new Firings(tenure, home, watermarks, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
         holdEndings = new HoldEndings(tenure, home);
         foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
         feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
-        healthBag = new HealthBag(tenure, cells, participant);
+        healthBag = new HealthBag(tenure, cells, participant, watermarks);
 
         warrants = new Warrants(tenure, host);
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
@@ -356,7 +358,7 @@ final class ShardLeader {
             case INQUIRY -> home.inquiry(building, message.getInquiry());
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case FOLLOW -> feeds.follow(building, message.getFollow());
-            case FEED -> feeds.feed(building, message.getFeed(), message.getSetOffList());
+            case FEED -> feeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());
             case KIND_NOT_SET -> {}
         }

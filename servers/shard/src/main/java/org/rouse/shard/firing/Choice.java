@@ -22,7 +22,6 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 
 /**
@@ -34,17 +33,15 @@ final class Choice {
     private final Tenure tenure;
     private final Rule rule;
     private final Supplier<Bags> bags;
-    private final Predicate<String> isTooYoung;
     private final Set<String> optional = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
     private List<Line> when;
     private Program program;
-    /** The alternatives of silent devices that alone keep up a match that has fired, if that is how it stands. */
-    private @Nullable List<Line.Seek> lastWords;
+    /** The carriers of the match that have not answered. */
+    private List<String> unheard = List.of();
 
-    Choice(Tenure tenure, Rule rule, Supplier<Bags> bags, Predicate<String> isTooYoung) {
+    Choice(Tenure tenure, Rule rule, Supplier<Bags> bags) {
         this.bags = bags;
-        this.isTooYoung = isTooYoung;
         this.tenure = tenure;
         this.rule = rule;
         when = rule.when();
@@ -55,8 +52,13 @@ final class Choice {
                 .forEach(line -> optional.add(line.bag()));
     }
 
-    boolean isAnAlternative(String bag) {
-        return optional.contains(bag);
+    void passOver(List<String> unheardCarriers) {
+        unheard = unheardCarriers;
+    }
+
+    /** Whether the latest {@link #program} reads this line. */
+    boolean reads(Line.Seek line) {
+        return !optional.contains(line.bag()) || when.contains(line) || when.contains(line.as(Line.Verb.RD));
     }
 
     boolean hasAlternatives() {
@@ -102,59 +104,6 @@ final class Choice {
                         || (when.stream().anyMatch(line -> isShunned(line.bag())) && preferred(pinned) != null));
     }
 
-    /**
-     * Whether only the last readings of silent devices have kept up a match that has fired, and now another device fits. Call it at each
-     * review.
-     */
-    boolean mayHideANewMatch(boolean hasFired) {
-        List<Line.Seek> before = lastWords;
-        // The other device's samples may come before it counts as heard again.
-        boolean anotherFits = hasFired
-                && before != null
-                && before.stream().allMatch(line -> isUnheard(line.bag()) || !fits(line))
-                && solve(Map.of(), bag -> before.stream()
-                                .anyMatch(line -> line.bag().equals(bag)))
-                        .isPresent();
-        if (!hasFired || !hasAlternatives() || solve(Map.of(), this::isUnheard).isPresent()) {
-            lastWords = null;
-        } else if (before == null || anotherFits) {
-            lastWords = unheardThatFit();
-        }
-        return anotherFits;
-    }
-
-    /** Whether these bags fail a line that has no alternative, whatever the others hold. */
-    boolean isRuledOutBy(Bags shown) {
-        return Alternatives.groups(rule.when()).stream()
-                .anyMatch(group -> group.size() == 1
-                        && group.get(0) instanceof Line.Seek line
-                        && (line.is(Line.Verb.NONE)
-                                ? line.variables().isEmpty() && fits(line, shown)
-                                : !fits(line, shown)));
-    }
-
-    private List<Line.Seek> unheardThatFit() {
-        return rule.when().stream()
-                .filter(line -> line instanceof Line.Seek seek && isUnheard(seek.bag()) && fits(seek))
-                .map(Line.Seek.class::cast)
-                .toList();
-    }
-
-    private boolean fits(Line.Seek line) {
-        return fits(line, bags.get());
-    }
-
-    private static boolean fits(Line.Seek line, Bags in) {
-        Pattern pattern =
-                new Pattern(line.fields().stream().map(Line.Field::condition).toList());
-        return in.find(line.bag(), pattern).hasNext();
-    }
-
-    private boolean isUnheard(String bag) {
-        Fitness fitness = optional.contains(bag) ? HealthFacts.shown(tenure.state(), bag) : null;
-        return fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE;
-    }
-
     void aborted(Decision decision) {
         if (optional.contains(decision.getBag())) {
             failed.add(decision.getBag());
@@ -177,10 +126,10 @@ final class Choice {
     }
 
     private boolean isShunned(@Nullable String bag) {
-        return bag != null && (failed.contains(bag) || isUnfit(bag) || isTooYoung.test(bag));
+        return bag != null && (failed.contains(bag) || isUnfit(bag) || unheard.contains(bag));
     }
 
-    boolean isUnfit(String bag) {
+    private boolean isUnfit(String bag) {
         Fitness fitness = optional.contains(bag) ? HealthFacts.shown(tenure.state(), bag) : null;
         return fitness != null && fitness != Fitness.OK && fitness != Fitness.LOW_BATTERY;
     }

@@ -1,10 +1,16 @@
 package org.rouse.shard.firing;
 
+import java.util.List;
+import java.util.Objects;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Effect;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
@@ -12,6 +18,9 @@ import org.rouse.shard.proto.Fact;
 
 /** Logs the failures of rules that no transaction tells of, and the alarms that go with them. */
 final class FailureLog {
+    /** A text names no more bags than this. The outcome lists them all. */
+    private static final int MOST_NAMED = 5;
+
     private final Tenure tenure;
     private final Home home;
 
@@ -20,19 +29,50 @@ final class FailureLog {
         this.home = home;
     }
 
+    static String wentUnheard(List<String> bags) {
+        return String.join(", ", bags.subList(0, Math.min(bags.size(), MOST_NAMED)))
+                + (bags.size() > MOST_NAMED ? " and " + (bags.size() - MOST_NAMED) + " more" : "")
+                + " went unheard";
+    }
+
+    /** Whether a match that it misses raises an alarm. */
+    boolean callsAPerson(Rule rule) {
+        return rule.priority() == Priority.SAFETY
+                || rule.lines().stream().anyMatch(line -> Names.ALARMS.equals(line.bag()));
+    }
+
+    /** @param needsRecord false if an attempt for the match is on record */
+    void missed(Rule rule, String bag, String why, List<Effect.Take> events, boolean needsRecord) {
+        if (needsRecord) {
+            String taken = events.isEmpty() ? "" : "; it was for " + events.get(0).entry().tuple();
+            abort(rule, Reason.MISSED, bag, why + " before any attempt" + taken);
+        }
+        cannotAct(rule, why + " without a commit");
+    }
+
+    /** A match has ended without a commit, or is sure to. */
+    void cannotAct(Rule rule, String why) {
+        if (callsAPerson(rule)) {
+            alarm("missed", rule, subject(rule) + " did not act: " + why);
+        }
+    }
+
+    void mayHaveMissed(Rule rule, String why, List<String> unheard, boolean needsRecord) {
+        if (needsRecord) {
+            String bag = unheard.isEmpty()
+                    ? rule.when().stream().map(Line::bag).filter(Objects::nonNull).findFirst().orElse("")
+                    : unheard.get(0);
+            Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
+            record(tenure.clusterVersion() >= 4 ? decision.setMayHaveMissed(true).addAllUnheard(unheard) : decision);
+        }
+        if (callsAPerson(rule)) {
+            alarm("missed", rule, subject(rule) + " may have missed a match: " + why);
+        }
+    }
+
     /** An attempt that ends as it begins. */
     void abort(Rule rule, Reason reason, String bag, String detail) {
-        long nowUs = tenure.loop().wallUs();
-        Decision.Builder decision = Decision.newBuilder()
-                .setTxn(home.nextId())
-                .setRule(rule.name())
-                .setBegunUs(nowUs)
-                .setProposedUs(nowUs)
-                .setOutcome(Outcome.ABORTED)
-                .setReason(reason)
-                .setBag(bag)
-                .setDetail(detail);
-        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision)));
+        record(aborted(rule, reason, bag, detail));
     }
 
     /** It stays until somebody acknowledges it. */
@@ -44,5 +84,26 @@ final class FailureLog {
                                 .setSubject(rule.name())
                                 .setText(text)
                                 .setSinceUs(tenure.loop().wallUs())));
+    }
+
+    private Decision.Builder aborted(Rule rule, Reason reason, String bag, String detail) {
+        long nowUs = tenure.loop().wallUs();
+        return Decision.newBuilder()
+                .setTxn(home.nextId())
+                .setRule(rule.name())
+                .setBegunUs(nowUs)
+                .setProposedUs(nowUs)
+                .setOutcome(Outcome.ABORTED)
+                .setReason(reason)
+                .setBag(bag)
+                .setDetail(detail);
+    }
+
+    private void record(Decision.Builder decision) {
+        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision)));
+    }
+
+    private static String subject(Rule rule) {
+        return rule.priority() == Priority.SAFETY ? "this safety rule" : "this rule, which raises an alarm,";
     }
 }

@@ -26,9 +26,6 @@ import org.rouse.shard.state.Shelves;
  */
 public final class Feeds {
     private static final long RENEW_EVERY_US = 250_000;
-    /** A cluster of version 2 knows no pages. Copies of its large bags are spaced by their weight, so that they do not pile up. */
-    private static final long UNPAGED_BYTES_A_US = 8;
-
     private final Tenure tenure;
     private final ShardSender peers;
     private final Firings firings;
@@ -40,7 +37,6 @@ public final class Feeds {
     /** The buildings whose last page this shard has yet to commit. */
     private final Set<String> storingAPage = new HashSet<>();
 
-    private long nextUnpagedUs = Long.MIN_VALUE;
     private long renewedUs = Long.MIN_VALUE / 2;
 
     public Feeds(Tenure tenure, ShardSender peers, Firings firings) {
@@ -55,9 +51,7 @@ public final class Feeds {
             return;
         }
         renewedUs = tenure.steadyUs();
-        if (tenure.log().latestVersion() >= 3) {
-            paging.evict().ifPresent(this::empty);
-        }
+        paging.evict().ifPresent(this::empty);
         tenure.plan().imported().keySet().forEach(this::ask);
     }
 
@@ -70,6 +64,7 @@ public final class Feeds {
                 .setCursor(tenure.state().followedTo(building))
                 .setWhole(lacksABag(building))
                 .addAllAwaited(tenure.state().spread().awaitedFrom(building))
+                .addAllAsked(firings.watermarks.takeAsked(building))
                 .addAllBags(bags);
         if (!storingAPage.contains(building)) {
             paging.wantedFrom(building).ifPresent(follow::setWanted);
@@ -89,36 +84,30 @@ public final class Feeds {
         List<BagChange> changes = shelves.feed().after(follow.getCursor());
         // Even a follower that lacks a bag gets the changes first, or it would miss a brief match in its other bags.
         if (changes != null) {
-            send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), List.of());
+            PeerMessage.Builder answers = PeerMessage.newBuilder();
+            follow.getAskedList().forEach(bag -> answers.addWatermarks(firings.watermarks.tell(bag)));
+            send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), answers);
         }
         if (changes == null || follow.getWhole()) {
             sendWhole(follower, follow.getBagsList(), changes == null);
         } else if (follow.hasWanted()) {
             paging.cut(follow.getWanted())
-                    .ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), List.of()));
+                    .ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), PeerMessage.newBuilder()));
         }
         tellShown(follower, follow.getAwaitedList());
     }
 
     private void sendWhole(String follower, List<String> bags, boolean followsGap) {
         Shelves shelves = tenure.state().shelves();
-        boolean pages = tenure.clusterVersion() >= 3;
-        long allBytes = bags.stream().mapToLong(shelves::heapBytes).sum();
-        if (!pages && allBytes > Shelves.MOST_WHOLE_BYTES) {
-            if (tenure.steadyUs() < nextUnpagedUs) {
-                return;
-            }
-            nextUnpagedUs = tenure.steadyUs() + allBytes / UNPAGED_BYTES_A_US;
-        }
         Feed.Builder feed = Feed.newBuilder().setWhole(true);
         long roomBytes = Shelves.MOST_WHOLE_BYTES;
         for (String bag : bags) {
-            long bytes = pages && tenure.plan().stores().contains(bag) ? shelves.heapBytes(bag) : 0;
+            long bytes = tenure.plan().stores().contains(bag) ? shelves.heapBytes(bag) : 0;
             boolean fits = bytes <= roomBytes;
             roomBytes -= fits ? bytes : 0;
             feed.addChanges((fits ? tenure.state().heard().whole(bag) : Shelves.paged(bag)).setFollowsGap(followsGap));
         }
-        send(follower, feed, List.of());
+        send(follower, feed, PeerMessage.newBuilder());
     }
 
     /** Only a leader whose barrier commits knows that it is prepared for none of them. */
@@ -139,24 +128,24 @@ public final class Feeds {
         }
     }
 
-    public void feed(String building, Feed feed, List<SetOff> setOffs) {
+    public void feed(String building, PeerMessage message) {
+        take(building, message.getFeed(), message.getSetOffList());
+        if (tenure.state().followedTo(building) >= message.getFeed().getCursor()) {
+            firings.watermarks.fed(building, message.getWatermarksList());
+        }
+    }
+
+    private void take(String building, Feed feed, List<SetOff> setOffs) {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
-        if (feed.getChangesList().stream().anyMatch(BagChange::getPaged)
-                && tenure.log().latestVersion() < 3) {
-            // The owner has heard of the new cluster version first, and will say this again.
-            return;
-        }
         if (feed.hasPage()) {
             if (feed.getCursor() == cursor && paging.isNext(feed.getPage())) {
                 take(building, feed.getPage());
             }
         } else if (feed.getWhole()) {
             // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
-            // A leader of version 2 does not say which they are.
             boolean skips = feed.getCursor() > cursor
-                    && (tenure.clusterVersion() < 3
-                            || feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap));
+                    && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
             if (skips && cursor > 0) {
                 firings.lostTrackOf(building);
             }
@@ -188,7 +177,7 @@ public final class Feeds {
                             change.getCursor(),
                             at -> Feed.newBuilder().setBuilding(building).setCursor(at));
                     if (!beginsInThePast(change)) {
-                        fact.addChanges(loggable(change));
+                        fact.addChanges(change);
                     }
                 }
             }
@@ -225,13 +214,6 @@ public final class Feeds {
         return Feed.newBuilder().setBuilding(building).setCursor(tenure.state().followedTo(building));
     }
 
-    /** The owner may have heard of the new cluster version first. */
-    private BagChange loggable(BagChange change) {
-        return change.hasSpread() && tenure.clusterVersion() < 3
-                ? change.toBuilder().clearSpread().build()
-                : change;
-    }
-
     /** A copy that began where an earlier site's followers did would show its rules matches from before their time. */
     private boolean beginsInThePast(BagChange change) {
         return change.getWhole()
@@ -247,36 +229,30 @@ public final class Feeds {
                 send(
                         follower.getKey(),
                         Feed.newBuilder().setAfter(follower.getValue()).addAllChanges(changes),
-                        setOffs);
+                        PeerMessage.newBuilder().addAllSetOff(setOffs));
             }
         }
     }
 
-    private void send(String follower, Feed.Builder feed, List<SetOff> setOffs) {
+    private void send(String follower, Feed.Builder feed, PeerMessage.Builder message) {
         feed.setCursor(tenure.state().shelves().feed().cursor());
         followers.put(follower, feed.getCursor());
         tenure.log()
                 .afterCommit(() -> peers.send(
                         follower,
-                        PeerMessage.newBuilder().setFeed(stamped(feed)).addAllSetOff(setOffs)));
-    }
-
-    /** A follower of an older release would log the stamp with a whole bag. */
-    private Feed.Builder stamped(Feed.Builder feed) {
-        return tenure.clusterVersion() >= 3 ? feed.setSentSteadyUs(tenure.steadyUs()) : feed;
+                        message.setFeed(feed.setSentSteadyUs(tenure.steadyUs()))));
     }
 
     private void record(Feed.Builder feed, long sentUs) {
+        long takenUs = tenure.steadyUs();
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
             if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
-                firings.takenAbroadUs = tenure.steadyUs() - Math.max(0, sentUs - change.getTakenSteadyUs());
+                takenUs = tenure.steadyUs() - Math.max(0, sentUs - change.getTakenSteadyUs());
             }
             change.clearTakenSteadyUs().clearSiteVersion();
         }
-        long takenUs = firings.takenAbroadUs != null ? firings.takenAbroadUs : tenure.steadyUs();
         tenure.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
-        firings.takenAbroadUs = null;
         tenure.wakeups().signal(feed.getBuilding());
     }
 

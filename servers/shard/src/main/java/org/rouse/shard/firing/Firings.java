@@ -1,7 +1,6 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +25,6 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
-import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
@@ -57,6 +55,7 @@ public final class Firings {
     final RandomGenerator random;
     final FailureLog failures;
     final UnloggedBags unlogged;
+    final Watermarks watermarks;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final BagMap<List<Trigger>> watching = new BagMap<>();
     private final Set<Trigger> toReview = new LinkedHashSet<>();
@@ -67,17 +66,14 @@ public final class Firings {
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
     /** The rules of the first plan were there before this leader, or are as old as the devices. */
     private boolean hasFollowedAPlan;
-    /** While the rules follow another building's sample: when that was taken, on this shard's steady clock. */
-    @Nullable
-    Long takenAbroadUs;
-
-    public Firings(Tenure tenure, Home home, RandomGenerator random) {
+    public Firings(Tenure tenure, Home home, Watermarks watermarks, RandomGenerator random) {
+        this.watermarks = watermarks;
         this.tenure = tenure;
         this.home = home;
         this.random = random;
         failures = new FailureLog(tenure, home);
-        unlogged = new UnloggedBags(tenure, bag -> {
-            bagChanged(bag);
+        unlogged = new UnloggedBags(tenure, (bag, changedUs) -> {
+            bagChanged(bag, changedUs);
             tenure.agenda().matchNow();
         });
     }
@@ -102,11 +98,12 @@ public final class Firings {
             if (names.contains(trigger.rule.name())) {
                 edited.put(trigger.rule.name(), trigger);
             } else {
-                trigger.lapse(why);
+                trigger.bequeath(null, why);
             }
         });
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
+        watermarks.followPlan();
         watching.renumber(tenure.plan().numbers());
         schedules.clear();
         rules.forEach((id, rule) -> tenure.agenda()
@@ -117,9 +114,8 @@ public final class Firings {
         hasFollowedAPlan = !tenure.plan().devices().isEmpty() || !triggers.isEmpty();
     }
 
-    /** No match of a rule that is being set up now began before this. */
-    long installedUs() {
-        return hasFollowedAPlan ? tenure.steadyUs() : Long.MIN_VALUE;
+    boolean hasFollowedAPlan() {
+        return hasFollowedAPlan;
     }
 
     /** The names of the rules that are in quarantine. */
@@ -144,8 +140,8 @@ public final class Firings {
 
     private void follow(long id, Rule rule, @Nullable Trigger former) {
         Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
-        if (former != null && !former.passesItsMatchTo(trigger)) {
-            former.lapse(EDITED);
+        if (former != null) {
+            former.bequeath(trigger, EDITED);
         }
         trigger.watched.forEach(
                 bag -> watching.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(trigger));
@@ -166,9 +162,13 @@ public final class Firings {
     }
 
     public void bagChanged(String bag) {
+        bagChanged(bag, tenure.log().asOfUs());
+    }
+
+    private void bagChanged(String bag, @Nullable Long changedUs) {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
-            trigger.changedUs = tenure.log().asOfUs();
+            trigger.changedUs = changedUs;
             trigger.changes++;
             trigger.clockTurned |= bag.equals(Names.CLOCK);
             review(trigger);
@@ -206,10 +206,10 @@ public final class Firings {
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
         long nowUs = tenure.steadyUs();
-        boolean carried = order.getCarried() && tenure.log().latestVersion() >= 3;
+        boolean carried = order.getCarried();
         Disabled fact = Disabled.newBuilder()
                 .setEdit(carried ? order.getEdit() : 0)
-                .setSparesLonger(order.getForMs() > 0 && tenure.log().latestVersion() >= 3)
+                .setSparesLonger(order.getForMs() > 0)
                 .setRule(order.getRule())
                 .setSinceSteadyUs(nowUs)
                 .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
@@ -259,11 +259,9 @@ public final class Firings {
     void lostTrackOf(String building) {
         Set<String> bags = tenure.plan().imported().getOrDefault(building, Set.of());
         for (Trigger trigger : triggers.values()) {
-            if (trigger.rule.priority() == Priority.SAFETY && !Collections.disjoint(trigger.watched, bags)) {
-                failures.alarm(
-                        "missed",
-                        trigger.rule,
-                        "this safety rule may have missed a match: it fell too far behind the changes in " + building);
+            List<String> lost = trigger.watched.stream().filter(bags::contains).sorted().toList();
+            if (!lost.isEmpty()) {
+                failures.mayHaveMissed(trigger.rule, "it fell too far behind the changes in " + building, lost, true);
             }
         }
     }
@@ -288,7 +286,7 @@ public final class Firings {
     boolean owesDailyFiringSince(long steadyUs) {
         return watching.getOrDefault(Names.CLOCK, List.of()).stream()
                 .anyMatch(trigger ->
-                        trigger.owed != null && trigger.owed.sinceUs() >= steadyUs && trigger.schedule.isDaily());
+                        trigger.owed != null && trigger.owed.sinceUs >= steadyUs && trigger.schedule.isDaily());
     }
 
     void review(Trigger trigger) {

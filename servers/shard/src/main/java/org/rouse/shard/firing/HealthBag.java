@@ -52,6 +52,7 @@ public final class HealthBag implements Cells.Listener {
     private final Participant participant;
     private final Devices devices;
     private final Heartbeats heartbeats;
+    private final Watermarks watermarks;
     private final Map<String, Service> services = new HashMap<>();
     private final Map<String, Service> radios = new HashMap<>();
     private final Set<DeviceSpec> news = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -62,7 +63,8 @@ public final class HealthBag implements Cells.Listener {
     /** Whether a cell has a gateway, or one with a radio, and since when this leader has seen it so. */
     private record Service(boolean served, long sinceUs) {}
 
-    public HealthBag(Tenure tenure, Cells cells, Participant participant) {
+    public HealthBag(Tenure tenure, Cells cells, Participant participant, Watermarks watermarks) {
+        this.watermarks = watermarks;
         this.tenure = tenure;
         this.cells = cells;
         this.participant = participant;
@@ -82,6 +84,7 @@ public final class HealthBag implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
+        watermarks.hearing(device, item);
         devices.heard(device, item);
         if (!item.hasSilent()) {
             tenure.state().device(device.getName()).heard(tenure.steadyUs());

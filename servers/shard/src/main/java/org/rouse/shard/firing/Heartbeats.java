@@ -102,10 +102,14 @@ final class Heartbeats {
                 && (lookedUs - watch.askedUs >= ASK_AGAIN_US || (inEarnest && !watch.inEarnest))) {
             watch.askedUs = lookedUs;
             watch.inEarnest = inEarnest;
-            // Being sought in earnest keeps a device without a receiver awake, and finds it no sooner.
-            Effort.Builder probe = Effort.newBuilder().setWidth(1).setRoutine(!inEarnest || !device.getOnDemand());
-            cells.send(device, ShardItem.newBuilder().setProbe(probe));
+            cells.send(device, probe(device, inEarnest));
         }
+    }
+
+    /** Being sought in earnest keeps a device without a receiver awake, and finds it no sooner. */
+    static ShardItem.Builder probe(DeviceSpec device, boolean inEarnest) {
+        return ShardItem.newBuilder()
+                .setProbe(Effort.newBuilder().setWidth(1).setRoutine(!inEarnest || !device.getOnDemand()));
     }
 
     /** If nobody could hear the device for a while, its count begins afresh, at a point that spreads a cell's questions out. */
@@ -126,8 +130,7 @@ final class Heartbeats {
     /** The log may lag by a quarter of a heartbeat, which only makes the next leader ask sooner. */
     private void keep(DeviceSpec device, long sinceUs) {
         long loggedUs = tenure.state().device(device.getName()).quietSinceUs();
-        if (tenure.clusterVersion() >= 3
-                && (loggedUs == 0 || sinceUs - loggedUs > device.getHeartbeatMs() * 1000L / 4)) {
+        if (loggedUs == 0 || sinceUs - loggedUs > device.getHeartbeatMs() * 1000L / 4) {
             tenure.log()
                     .recordLazily(Fact.newBuilder()
                             .setQuiet(Quiet.newBuilder()

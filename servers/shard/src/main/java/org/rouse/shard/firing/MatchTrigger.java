@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.Takeovers.Takeover;
+import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -29,31 +32,24 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
- * A rule that has one match at a time.
+ * A rule that has one match at a time. It is due when the match that stands has lasted its time, and holds no commit with the present values.
  *
- * <pre>
- * no match -> matching -> (when for) -> firing -> fired -> no match
- *                                          ^--------'  a variable that the actions use has changed
- * </pre>
- *
- * <p>Its mark shares a log entry with the fact that changed the match, and "fired" is part of the decision itself. So
- * a new leader neither fires a match again nor takes a new match for an old one.
+ * <p>Its {@link Mark} is that match as the log shows it to others. It shares an entry with the fact that changed the match, and "fired" is part of
+ * the decision itself, so a new leader neither fires a match again nor takes a new match for an old one.
  */
 final class MatchTrigger extends Trigger {
-    private static final int RESTARTS_FOR_AN_ALARM = 3;
-
     private final List<String> used;
-    private final TimerBreaks breaks = new TimerBreaks(hindsight);
+    private final MatchTimer timer = new MatchTimer(this);
     private Map<String, Value> pinned = Map.of();
     private @Nullable HomeTransaction firing;
     private @Nullable Long sinceWallUs;
-    private Loop.@Nullable Timer dwell;
+    private Loop.@Nullable Timer waking;
     private boolean dating;
-    private boolean served;
-    /** Whether the match was there already when no share of a commit was last awaited. */
-    private boolean predatesWhatIsAwaited;
 
-    private int restarts;
+    /** Whether the firing is taken for the first of its match, and the bags that may yet show otherwise. */
+    private boolean isFirst;
+
+    private List<String> unheard = List.of();
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, id, rule);
@@ -68,49 +64,95 @@ final class MatchTrigger extends Trigger {
     }
 
     @Override
-    void follow() {
+    void follow(Matches derived, Matcher.@Nullable Solution solution) {
         Long restingUs = tenure.state().restingSinceUs(id);
         if (isUndated(restingUs)) {
             dateRest();
         }
-        if (showsOnlyAnEndedMatch()) {
+        stopWaiting();
+        Match match = derived.timeline.current();
+        if (match == null || solution == null) {
+            endMatch(derived);
             return;
         }
-        forgetUnobservedTime();
-        Matcher.Solution solution = match(gone);
-        Mark mark = tenure.state().mark(id);
-        served |= mark != null && mark.getFired();
-        predatesWhatIsAwaited |= solution != null && awaited().isEmpty();
-        boolean isHidden = choice.mayHideANewMatch(solution != null && mark != null && mark.getFired());
-        if (isHidden && rule.priority() == Priority.SAFETY) {
-            firings.failures.alarm(
-                    "missed",
-                    rule,
-                    "this safety rule may have missed a match: another device fits now, but a silent one's last"
-                            + " reading has kept up the match that it fired for");
-        }
-        if (solution == null && mark != null && passedOnInAPause(mark)) {
-            return;
-        }
-        if (solution == null) {
-            endMatch(mark);
-            if (!clockTurned) {
-                repeats.followOtherLines();
-            }
-            return;
-        }
-        if (mark != null && predatesWhatIsAwaited && hasEndedBeneathWhatIsAwaited()) {
-            endMatch(mark);
-            mark = null;
-        }
-        mark = byTheReadingsTimes(mark);
-        boolean begins = mark == null && owed == null;
+        Mark commit = commitIn(derived, match);
+        boolean begins = commit == null && owed == null && tenure.state().mark(id) == null;
         if (begins && repeats.holdsBack(solution, clockTurned)) {
+            derived.history.settle(match.beginUs());
             return;
         }
-        Map<String, Value> match = solution.bindings();
+        Takeover takeover = lastingTakeover(derived, match, commit);
+        boolean isAsking = takeover != null
+                && (commit != null || dwellUs() > 0)
+                && derived.inquiries.awaitsCarrier(takeover, commit == null && timer.isNearlyDue(derived, match));
+        choice.passOver(takeover == null || isAsking || (commit == null && dwellUs() == 0) ? List.of() : takeover.unheard());
+        TupleData signature = pin(commit, solution);
+        if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
+            commit = fired(tenure.steadyUs(), match.beginUs(), signature).build();
+            derived.history.served(commit);
+        }
+        if (commit == null) {
+            long sinceUs = timer.sinceUs(derived, match, firing == null ? takeover : null);
+            timer.mark(derived.timeline.beganUs(match), sinceUs);
+            fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
+        } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
+            derived.history.outdate();
+            timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
+            fireWhenDue(derived, match, new Due(commit.getSinceSteadyUs(), Track.EVER_US, signature, false), List.of());
+        } else if (takeover != null && !isAsking && rule.priority() == Priority.SAFETY) {
+            long sinceUs = timer.sinceUs(derived, match, takeover);
+            fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), takeover.unheard());
+        } else {
+            rest(commit);
+            if (takeover != null && takeover.atUs() + dwellUs() > tenure.steadyUs()) {
+                waitFor(takeover.atUs() + dwellUs() - tenure.steadyUs());
+            }
+        }
+    }
+
+    /**
+     * A firing that a match needs.
+     *
+     * @param sinceUs what its timer counts from
+     * @param isFirst false if the match has committed with other values
+     */
+    private record Due(long sinceUs, long atUs, TupleData signature, boolean isFirst) {}
+
+    /** The last commit, if it is this match's. A break that the bags never showed counts only if it is longer than the error of its times. */
+    private @Nullable Mark commitIn(Matches derived, Match match) {
+        Mark last = derived.history.lastCommit();
+        Mark shown = tenure.state().mark(id);
+        if (last == null || match.contains(last.getFiredSteadyUs()) || shown == null || !shown.getFired()) {
+            return derived.history.commitIn(match);
+        }
+        List<Match> all = derived.timeline.matches();
+        Match before = all.size() > 1 ? all.get(all.size() - 2) : null;
+        if (before != null
+                && before.contains(last.getFiredSteadyUs())
+                && derived.timeline.isBlurred(before.endUs(), match.beginUs())) {
+            derived.history.served(last.toBuilder().setFiredSteadyUs(match.beginUs()).build());
+        }
+        return derived.history.commitIn(match);
+    }
+
+    /** The newest in this match since its commit, if that still keeps the match up by itself. */
+    private static @Nullable Takeover lastingTakeover(Matches derived, Match match, @Nullable Mark commit) {
+        Takeover newest = null;
+        for (Takeover takeover : derived.takeovers.open()) {
+            if (takeover.lasts()
+                    && match.contains(takeover.atUs())
+                    && (commit == null || (takeover.atUs() > commit.getFiredSteadyUs() && !takeover.resumes()))) {
+                newest = takeover;
+            }
+        }
+        return newest;
+    }
+
+    /** Settles on the values that the actions use, and cancels a firing that has others. */
+    private TupleData pin(@Nullable Mark commit, Matcher.Solution solution) {
+        Map<String, Value> oldest = solution.bindings();
         Map<String, Value> values = new LinkedHashMap<>();
-        Map<String, Value> chosen = choice.hasAlternatives() ? choice.values(firedWith(mark), match) : match;
+        Map<String, Value> chosen = choice.hasAlternatives() ? choice.values(firedWith(commit), oldest) : oldest;
         used.forEach(variable -> values.put(variable, requireNonNull(chosen.get(variable))));
         if (firing != null && !values.equals(pinned) && !outlasts(firing, values)) {
             firing.cancel("a value that its actions use changed before the decision");
@@ -119,223 +161,109 @@ final class MatchTrigger extends Trigger {
             firing.cancel("another of its alternatives is read instead");
         }
         pinned = values;
-        TupleData signature = Protos.data(new Tuple(List.copyOf(values.values())));
-        boolean hasFired =
-                mark != null && mark.getFired() && mark.getSignature().equals(signature);
-        if (hasFired) {
-            hindsight.timerHasJudged();
-            pace.cameToRest();
-            return;
-        }
-        if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
-            mark(matching(tenure.steadyUs()).setFired(true).setSignature(signature));
-            return;
-        }
-        long sinceUs = mark != null ? mark.getSinceSteadyUs() : tenure.steadyUs();
-        if (firing != null || tenure.steadyUs() - sinceUs >= dwellUs()) {
-            hindsight.timerHasJudged();
-            owe(solution.effects());
-        }
-        if (firing == null) {
-            fireWhenDue(mark, sinceUs, signature, restingUs);
-        }
+        return Protos.data(new Tuple(List.copyOf(values.values())));
     }
 
-    /** A match that has yet to fire counts only the time for which it has been observed, and since any break that a late reading shows. */
-    private void forgetUnobservedTime() {
-        Mark mark = tenure.state().mark(id);
-        long observedUs = observation.follow(mark, choice::isUnfit);
-        if (mark == null || mark.getFired() || served) {
-            breaks.forget();
-            return;
+    private void rest(Mark commit) {
+        standDown("a late reading showed that its match had fired already");
+        Mark shown = tenure.state().mark(id);
+        if (shown == null || !shown.getFired()) {
+            tenure.log().record(Fact.newBuilder().setMarked(commit));
         }
-        List<Hindsight.Break> gaps = hindsight.lateBreaks(Observation.UNBROKEN);
-        for (Hindsight.Break gap : gaps) {
-            long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
-            boolean wasNeverDue = gap.untilUs() > mark.getSinceSteadyUs() && gap.fromUs() - beganUs < dwellUs();
-            if (wasNeverDue && tenure.steadyUs() - gap.untilUs() < dwellUs()) {
-                forgetWhatIsOwed();
-            }
-        }
-        Mark unbroken = breaks.without(mark);
-        boolean wasUnobserved = observedUs > unbroken.getSinceSteadyUs();
-        if (wasUnobserved) {
-            unbroken = begun(matching(observedUs), observedUs).build();
-            hindsight.timerHasJudged();
-        }
-        long fromUs = breaks.follow(unbroken, gaps);
-        if (fromUs == mark.getSinceSteadyUs()) {
-            return;
-        }
-        Mark.Builder next =
-                fromUs == unbroken.getSinceSteadyUs() ? unbroken.toBuilder() : begun(matching(fromUs), fromUs);
-        if (fromUs < mark.getSinceSteadyUs()) {
-            mark(next);
-            return;
-        }
-        boolean isStillDue = tenure.steadyUs() - fromUs >= dwellUs();
-        if (!isStillDue) {
-            cancel("one of its devices has not been observing, so its time begins again");
-        }
-        mark(next);
-        if (!isStillDue) {
-            sinceWallUs = null;
-            lapse();
-            if (wasUnobserved && ++restarts == RESTARTS_FOR_AN_ALARM && rule.priority() == Priority.SAFETY) {
-                firings.failures.alarm(
-                        "blocked",
-                        rule,
-                        "this safety rule matches, but its timer keeps starting again, as " + changed
-                                + " does not go on observing");
-            }
-        }
+        pace.cameToRest();
     }
 
-    /**
-     * The logged readings are from before a pause until their devices have joined again. So after a match has ended in one, they show
-     * a new match only if what was last heard does too. That one begins now.
-     */
-    private boolean showsOnlyAnEndedMatch() {
-        Mark mark = tenure.state().mark(id);
-        if (mark == null || !mark.getEndedInPause() || match(gone) == null) {
-            return false;
-        }
-        if (!matchesAsLastHeard()) {
-            return true;
-        }
-        Mark.Builder next = matching(tenure.steadyUs());
-        mark(dwellUs() > 0 ? begun(next, tenure.steadyUs()) : next);
-        return false;
-    }
-
-    /** Devices join one by one after a pause, so the alternative that took the match over in it may be the last that the bags show. */
-    private boolean passedOnInAPause(Mark mark) {
-        return mark.getFired()
-                && !mark.getEndedInPause()
-                && choice.hasAlternatives()
-                && hasYetToJoin()
-                && matchesAsLastHeard();
-    }
-
-    private boolean hasYetToJoin() {
-        return watched.stream()
-                .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
-                        && tenure.state().device(bag).beforeResume() != null);
-    }
-
-    private boolean matchesAsLastHeard() {
-        return Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution;
-    }
-
-    /**
-     * An awaited write hides the earlier changes to its bag that are still on their way. But each state of that bag did stand at some time,
-     * so one that fails a line is a break.
-     */
-    private boolean hasEndedBeneathWhatIsAwaited() {
-        return !awaited().isEmpty() && choice.isRuledOutBy(tenure.state().shelves());
-    }
-
-    /** The mark of the match that the bags show, once late readings have told whether it is the one that fired. */
-    private @Nullable Mark byTheReadingsTimes(@Nullable Mark mark) {
-        if (mark != null && mark.getFired() && hindsight.firedMatch.isBroken(mark)) {
-            endMatch(mark);
-            return null;
-        }
-        boolean isAnotherUnderWay = mark != null || owed != null;
-        Mark unbroken = served || (isAnotherUnderWay && !hindsight.firedMatch.canBreakAgain())
-                ? null
-                : hindsight.firedMatch.resume();
-        if (unbroken == null) {
-            return mark;
-        }
-        cancel("a late reading showed that its match had fired already");
-        forgetWhatIsOwed();
-        sinceWallUs = null;
-        mark(unbroken.toBuilder());
-        served = true;
-        return unbroken;
-    }
-
-    private void forgetWhatIsOwed() {
-        if (owed != null) {
-            owed.forget();
-            owed = null;
-        }
-    }
-
-    private void endMatch(@Nullable Mark mark) {
-        if (mark != null) {
-            mark(Mark.newBuilder());
-        }
-        if (mark != null && served) {
-            boolean mayGoOn = mark.getFired()
-                    && !mark.getEndedInPause()
-                    && taken.isEmpty()
-                    && awaited().isEmpty();
-            hindsight.firedMatch.end(mayGoOn ? mark : null, choice.isAnAlternative(changed));
-        }
-        sinceWallUs = null;
+    private void endMatch(Matches derived) {
+        timer.clear();
         cancel(MATCH_ENDED);
-        if (mark != null && !mark.getFired() && lastedItsTime(mark)) {
-            owe(List.of());
-        } else if (mark != null && mark.getCrossedOutage() && owed == null && rule.priority() == Priority.SAFETY) {
-            firings.failures.alarm(
-                    "missed",
-                    rule,
-                    "this safety rule may have missed a match: its timer was running when all coordinators went down");
+        OwedFiring last = owed;
+        standDown(MATCH_ENDED);
+        Match ended = last == null || last.isOnRecord() ? null : derived.timeline.matchAt(last.matchUs);
+        Mark commit = ended == null ? null : derived.history.commitIn(ended);
+        if (commit != null && !commit.getFired()) {
+            firings.failures.abort(rule, Reason.MISSED, changed, excuse("its match ended before any attempt with its newest values"));
         }
-        lapse();
-        served = false;
-        predatesWhatIsAwaited = false;
-        restarts = 0;
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (gone.isEmpty()) {
             pace.matchEnded();
         }
+        if (!clockTurned && !tenure.isPaused()) {
+            repeats.followOtherLines();
+        }
     }
 
-    /** Samples that were held up can show that a match lasted long enough, although the shard saw it only briefly. */
-    private boolean lastedItsTime(Mark mark) {
-        if (mark.getCrossedOutage()) {
-            return tenure.wallUs(happenedUs()) - mark.getBeganWallUs() >= dwellUs();
-        }
-        long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
-        return dwellUs() > 0 && happenedUs() - beganUs >= dwellUs() && hindsight.bearsOut(beganUs, happenedUs());
+    private void standDown(String why) {
+        cancel(why);
+        dropOwed();
+        sinceWallUs = null;
     }
 
-    /** Waits out {@code when for} and {@code at most every} first. */
-    private void fireWhenDue(@Nullable Mark mark, long sinceUs, TupleData signature, @Nullable Long restingUs) {
-        Mark.Builder matching = matching(sinceUs);
-        if (mark != null ? mark.getFired() : dwellUs() > 0) {
-            mark(mark != null ? matching : begun(matching, Math.max(happenedUs(), installedUs)));
-        }
-        long leftUs = Math.max(sinceUs + dwellUs() - tenure.steadyUs(), hindsight.firedMatch.doubtUs());
-        if (isUndated(restingUs)) {
+    /** Waits out {@code when for}, the readings that may show the match to have fired, and {@code at most every}. */
+    private void fireWhenDue(Matches derived, Match match, Due due, List<String> carriers) {
+        long nowUs = tenure.steadyUs();
+        List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match) : List.of();
+        boolean awaitsBridge = !bridges.isEmpty() && derived.inquiries.awaitsBridge(match.beginUs(), bridges);
+        if (dwellUs() > 0 && due.atUs > nowUs) {
+            standDown("its lines have not been seen to hold for its time");
+            waitFor(due.atUs - nowUs);
             return;
         }
-        if (restingUs != null) {
-            leftUs = Math.max(leftUs, restingUs + rule.rest().toNanos() / 1000 - tenure.steadyUs());
+        long fromUs = Math.max(match.beginUs(), due.isFirst ? due.sinceUs : derived.timeline.newestStepUs(match, track -> true));
+        owe(derived, match, due.isFirst && carriers.isEmpty() ? match.beginUs() : fromUs);
+        Long restingUs = tenure.state().restingSinceUs(id);
+        if (firing != null || awaitsBridge || isUndated(restingUs)) {
+            return;
         }
-        if (leftUs > 0) {
-            stopDwelling();
-            dwell = tenure.agenda().after(leftUs, () -> firings.review(this));
+        long restUs = restingUs == null ? 0 : restingUs + rule.rest().toNanos() / 1000 - nowUs;
+        if (restUs > 0) {
+            waitFor(restUs);
         } else if (mayFire()) {
-            long since = sinceWallUs != null ? sinceWallUs : tenure.loop().wallUs();
-            sinceWallUs = since;
-            // Taking a tuple ends the match, whatever else may fit.
-            Mark.Builder fired =
-                    matching.setMatching(taken.isEmpty()).setFired(true).setSignature(signature);
-            if (choice.hasAlternatives() && tenure.clusterVersion() >= 3) {
-                fired.setFiredSteadyUs(tenure.steadyUs());
-            }
-            Decided.Builder cause = Decided.newBuilder().setMark(fired);
-            firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
+            choice.program(pinned);
+            long atUs = derived.timeline.newestStepUs(match, track -> choice.reads(track.line));
+            isFirst = due.isFirst;
+            unheard = !carriers.isEmpty() ? carriers : bridges.stream().filter(this::isWorthADoubt).toList();
+            start(fired(due.sinceUs, carriers.isEmpty() ? atUs : Math.max(atUs, fromUs), due.signature));
         }
+    }
+
+    private void start(Mark.Builder mark) {
+        long since = sinceWallUs != null ? sinceWallUs : tenure.loop().wallUs();
+        sinceWallUs = since;
+        // Taking a tuple ends the match, whatever else may fit.
+        Decided.Builder cause = Decided.newBuilder().setMark(mark.setMatching(taken.isEmpty()));
+        firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
+    }
+
+    /** The bags that have not been heard since the last commit's match seemed to end, and may have kept it up until this one. */
+    private List<String> mayHaveBridged(Matches derived, Match match) {
+        Mark last = derived.history.lastCommit();
+        return last == null || last.getFiredSteadyUs() >= match.beginUs()
+                ? List.of()
+                : derived.takeovers.mayHaveBridged(last.getFiredSteadyUs(), match).stream()
+                        .map(Track::bag)
+                        .distinct()
+                        .sorted()
+                        .toList();
+    }
+
+    /** The devices of a {@code safety} rule are heard every minute. Another's may be quiet for ten, with nothing wrong. */
+    private boolean isWorthADoubt(String bag) {
+        return (rule.priority() == Priority.SAFETY && tenure.plan().owns(bag)) || firings.watermarks.isOutOfTouch(bag);
+    }
+
+    private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {
+        return Mark.newBuilder()
+                .setRule(id)
+                .setMatching(true)
+                .setSinceSteadyUs(sinceUs)
+                .setFired(true)
+                .setFiredSteadyUs(atUs)
+                .setSignature(signature);
     }
 
     @Override
     void cancel(String why) {
-        stopDwelling();
+        stopWaiting();
         if (firing != null) {
             firing.cancel(why);
         }
@@ -348,8 +276,12 @@ final class MatchTrigger extends Trigger {
     }
 
     @Override
-    boolean wasServed() {
-        return served;
+    public Decision.Builder withDoubt(Decision.Builder commit) {
+        if (unheard.isEmpty()) {
+            return commit;
+        }
+        commit.setDetail("it may be a repeat: " + FailureLog.wentUnheard(unheard));
+        return tenure.clusterVersion() >= 4 ? commit.setMayBeRepeat(true).addAllUnheard(unheard) : commit;
     }
 
     @Override
@@ -358,6 +290,10 @@ final class MatchTrigger extends Trigger {
         account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             sinceWallUs = null;
+            Mark mark = tenure.state().mark(id);
+            if (mark != null) {
+                history().committed(mark, isFirst);
+            }
         }
         super.ended(transaction, decision);
     }
@@ -380,19 +316,6 @@ final class MatchTrigger extends Trigger {
         return used.stream()
                 .allMatch(variable ->
                         Objects.equals(values.get(variable), pinned.get(variable)) || underWay.outlasts(variable));
-    }
-
-    private Mark.Builder begun(Mark.Builder mark, long beganUs) {
-        mark.setBeganSteadyUs(beganUs);
-        return tenure.clusterVersion() >= 3 ? mark.setBeganWallUs(tenure.wallUs(beganUs)) : mark;
-    }
-
-    private long dwellUs() {
-        return rule.dwell().toNanos() / 1000;
-    }
-
-    private Mark.Builder matching(long sinceUs) {
-        return Mark.newBuilder().setRule(id).setMatching(true).setSinceSteadyUs(sinceUs);
     }
 
     private static boolean isUndated(@Nullable Long restingUs) {
@@ -422,14 +345,15 @@ final class MatchTrigger extends Trigger {
         return values;
     }
 
-    private void mark(Mark.Builder mark) {
-        tenure.log().record(Fact.newBuilder().setMarked(mark.setRule(id)));
+    private void waitFor(long us) {
+        stopWaiting();
+        waking = tenure.agenda().after(us, () -> firings.review(this));
     }
 
-    private void stopDwelling() {
-        if (dwell != null) {
-            dwell.cancel();
-            dwell = null;
+    private void stopWaiting() {
+        if (waking != null) {
+            waking.cancel();
+            waking = null;
         }
     }
 }

@@ -142,7 +142,7 @@ final class Pace {
     private void bequeath() {
         Cascade last = tenure.state().lastCascade(rule);
         boolean isNews = cascade >= SHORTEST_LOGGED_CASCADE || (last != null && isLive(last));
-        if (!isNews || tenure.log().latestVersion() < 3) {
+        if (!isNews) {
             return;
         }
         Cascade.Builder next = Cascade.newBuilder()

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 
@@ -24,8 +25,8 @@ final class QueueTrigger extends Trigger {
     /** When the match at the head of the queue first fired, if it is being tried again. */
     private @Nullable Long retriedSinceWallUs;
 
-    /** The events of the match at the head of the queue, while another transaction holds them and this rule has gone on to later ones. */
-    private List<Effect.Take> passedOver = List.of();
+    /** The match at the head of the queue, while another transaction holds its events and this rule has gone on to later ones. */
+    private @Nullable Match passedOver;
 
     /** An abort takes all the firings behind it along. So after one the rule runs a single firing, and one more for each commit. */
     private int room = MOST_UNDER_WAY;
@@ -38,8 +39,8 @@ final class QueueTrigger extends Trigger {
     }
 
     @Override
-    void follow() {
-        accountForPassedOver();
+    void follow(Matches derived, Matcher.@Nullable Solution oldest) {
+        accountForPassedOver(derived);
         List<Effect> takes = new ArrayList<>(gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
@@ -49,18 +50,20 @@ final class QueueTrigger extends Trigger {
             }
             takes.addAll(own);
         }
-        Matcher.Solution next = match(takes);
-        if (next != null && owed == null && underWay.isEmpty() && repeats.holdsBack(next, clockTurned)) {
+        Matcher.Solution next = takes.size() == gone.size() ? oldest : match(takes);
+        Match head = derived.timeline.current();
+        if (head != null && next != null && owed == null && underWay.isEmpty() && repeats.holdsBack(next, clockTurned)) {
+            derived.history.settle(head.beginUs());
             return;
         }
         // Its round would only bind again, and so pass for the next match's if that came quickly.
-        if (hasNewChanges() && next == null && bound > 0 && match(gone) == null) {
+        if (hasNewChanges() && next == null && bound > 0 && oldest == null) {
             bound = 0;
         }
         if (next == null) {
             cancelFrom(bound, MATCH_ENDED);
         }
-        followForemost(bound == 0 ? next : null);
+        followForemost(derived, head);
         if (next == null) {
             // Until the copy shows a commit, it lacks what that put too, which may be the next match.
             if (bound == 0 && gone.isEmpty()) {
@@ -77,18 +80,17 @@ final class QueueTrigger extends Trigger {
     }
 
     /** If the other transaction has taken them, they have been served. */
-    private void accountForPassedOver() {
-        for (Effect.Take event : passedOver) {
-            if (tenure.plan().devices().containsKey(event.bag())
-                    && tenure.state().device(event.bag()).lastExpired()
-                            == event.entry().id()) {
-                OwedFiring lost = new OwedFiring(tenure, firings.failures, rule);
-                lost.isFor(passedOver);
-                lost.lapse(event.bag(), "another transaction held its event, which expired", false);
-                break;
-            }
+    private void accountForPassedOver(Matches derived) {
+        Match passed = passedOver;
+        passedOver = null;
+        if (passed != null && !allShown(passed.events()) && passed.events().stream().noneMatch(this::hasExpired)) {
+            derived.history.settle(Math.max(passed.beginUs(), derived.timeline.horizonUs()));
         }
-        passedOver = List.of();
+    }
+
+    private boolean hasExpired(Effect.Take event) {
+        return tenure.plan().devices().containsKey(event.bag())
+                && tenure.state().device(event.bag()).lastExpired() == event.entry().id();
     }
 
     private boolean hasNewChanges() {
@@ -98,22 +100,18 @@ final class QueueTrigger extends Trigger {
     }
 
     /** Only the match at the head of the queue is owed a firing. The others are matches once it is their turn. */
-    private void followForemost(Matcher.@Nullable Solution known) {
+    private void followForemost(Matches derived, @Nullable Match head) {
         List<Effect> bound = underWay.isEmpty() ? null : underWay.get(0).takes();
-        if (bound != null && allShown(eventsIn(bound))) {
-            owe(bound).tried();
-            Matcher.Solution oldest = eventsIn(bound).isEmpty() ? null : match(gone);
-            if (oldest != null) {
-                passedOver = eventsIn(oldest.effects());
-                passedOver.removeAll(eventsIn(bound));
-            }
+        List<Effect.Take> events = bound == null ? List.of() : Timeline.eventsIn(bound);
+        if (head == null) {
+            dropOwed();
             return;
         }
-        Matcher.Solution head = bound == null ? known : match(gone);
-        if (head == null) {
-            lapse();
-        } else {
-            owe(head.effects());
+        OwedFiring due = owe(derived, head, head.beginUs());
+        if (bound != null && events.containsAll(head.events())) {
+            due.tried();
+        } else if (bound != null && allShown(events)) {
+            passedOver = head;
         }
     }
 
@@ -121,11 +119,6 @@ final class QueueTrigger extends Trigger {
     @Nullable
     HomeTransaction foremost() {
         return underWay.isEmpty() ? null : underWay.get(0);
-    }
-
-    @Override
-    boolean wasServed() {
-        return false;
     }
 
     @Override

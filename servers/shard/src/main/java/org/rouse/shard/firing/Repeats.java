@@ -51,7 +51,7 @@ final class Repeats {
 
     /** Makes the moment a part of a firing's decision. */
     void stamp(Decided.Builder cause) {
-        if (daily && (!takes || isLogged())) {
+        if (daily) {
             cause.setMoment(Moment.newBuilder()
                     .setRule(id)
                     .setMinute(ClockFacts.shownMinute(tenure.state()))
@@ -62,7 +62,7 @@ final class Repeats {
     /** The rule has no match, and a bag other than the clock has changed. */
     void followOtherLines() {
         Moment last = tenure.state().lastMoment(id);
-        if (last != null && !last.getSpent() && isLogged() && !matchesAt(last.getMinute())) {
+        if (last != null && !last.getSpent() && !matchesAt(last.getMinute())) {
             note(
                     changesWhatItWatches()
                             ? last.toBuilder().setSpent(true)
@@ -73,7 +73,7 @@ final class Repeats {
     /** Of a match that a turn of the clock has begun. {@code usesValues} says that the actions depend on what it read. */
     boolean goesOnAsFired(Matcher.Solution match, boolean usesValues) {
         Moment last = repeated();
-        return last != null && !last.getSpent() && !((usesValues || !isLogged()) && isOnSamples(match));
+        return last != null && !last.getSpent() && !(usesValues && isOnSamples(match));
     }
 
     /** Whether the rule must not act on this match for now. */
@@ -119,11 +119,6 @@ final class Repeats {
                                 && DeviceTupleIds.isSampled(read.entry().id()))
                         || (effect instanceof Effect.Take take
                                 && DeviceTupleIds.isSampled(take.entry().id())));
-    }
-
-    /** Version 2 logs nothing of a moment but its minute. */
-    private boolean isLogged() {
-        return tenure.clusterVersion() >= 3;
     }
 
     private void note(Moment.Builder moment) {

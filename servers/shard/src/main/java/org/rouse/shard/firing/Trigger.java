@@ -1,5 +1,7 @@
 package org.rouse.shard.firing;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.battery.Spender;
+import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Culprit;
@@ -31,7 +34,6 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.RaisedAlarms;
-import org.rouse.shard.state.Shelves;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
@@ -54,7 +56,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     final List<String> taken;
 
-    final Observation observation;
     final Choice choice;
     final RuleHours schedule;
     final Repeats repeats;
@@ -69,18 +70,26 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Nullable
     Long changedUs;
 
-    final long installedUs;
+    /** Whether it is new in this leader's time, so that none of its matches is older than its first review. */
+    private final boolean isNew;
     /** Whether the clock has turned since the last review. */
     boolean clockTurned;
 
     @Nullable
     OwedFiring owed;
 
-    final Hindsight hindsight;
-    private @Nullable PausedMatch paused;
+    /** Null until its bags first show something that can be trusted. */
+    private @Nullable Matches matches;
+
+    /** What the rule's earlier text owed for the match that this one finds. */
+    private @Nullable OwedFiring inherited;
+
+    /** False once all its devices have joined after a pause. */
+    private boolean mayBeResuming = true;
+
     private final boolean hasAlternatives;
     private final List<String> bags;
-    private final HealthWait healthWait;
+    private final RestoreWait restoreWait;
     private final Spender spender;
 
     private final LoopSense loopSense;
@@ -97,8 +106,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.rule = rule;
         pace = new Pace(tenure, id, firings.random, rule.priority(), () -> firings.review(this));
         hasAlternatives = Alternatives.occurIn(rule.when());
-        observation = new Observation(tenure, rule);
-        choice = new Choice(tenure, rule, () -> view(List.of()), observation::isTooYoung);
+        choice = new Choice(tenure, rule, () -> view(List.of()));
         schedule = RuleHours.of(rule);
         repeats = new Repeats(tenure, id, rule, schedule.isDaily());
         watched = rule.when().stream()
@@ -106,9 +114,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        installedUs = firings.installedUs();
-        hindsight = new Hindsight(tenure, firings.failures, id, rule, watched, installedUs);
-        healthWait = new HealthWait(this, tenure, rule.when());
+        isNew = firings.hasFollowedAPlan();
+        restoreWait = new RestoreWait(this, tenure, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
         noteGone(tenure.state().takenAbroad().by(rule.name()));
@@ -145,62 +152,88 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     private void reviewIfPossible() {
-        if (retired || tenure.state().copies().anyUnfinished(watched)) {
+        if (retired || lacksABag()) {
             return;
         }
         gone.removeIf(take -> !isShown(take));
-        if (healthWait.holdsBack()) {
-            return;
-        }
-        if (tenure.isPaused()) {
-            paused = paused != null
-                    ? paused
-                    : new PausedMatch(this, tenure, tenure.state().mark(id));
-            paused.follow();
+        Matcher.Solution solution = match(gone);
+        if (restoreWait.holdsBack(solution != null)) {
             return;
         }
         // Only a timer needs to know when a minute that is shown late began.
-        boolean isDated = !changed.equals(Names.CLOCK) || !rule.dwell().isZero();
-        hindsight.observe(firings.takenAbroadUs, changed, isDated ? changedUs : null);
-        follow();
-        hindsight.conclude();
+        boolean isDated = !changed.equals(Names.CLOCK) || dwellUs() > 0;
+        Timeline.Sight sight = new Timeline.Sight(changed, isDated ? changedUs : null, view(gone), awaited(), solution);
+        Matches derived = matches != null ? matches : begin(sight);
+        derived.observe(sight);
+        follow(derived, solution);
+        derived.conclude();
         clockTurned = false;
     }
 
     /** Whether what an alarm of this kind says of the rule is still so, or cannot be told. */
     final boolean causeLasts(String kind) {
         Mark mark = tenure.state().mark(id);
-        boolean isUnknown = isFaulty || tenure.state().copies().anyUnfinished(watched);
+        boolean isUnknown = isFaulty || lacksABag();
+        Match current = matches == null ? null : matches.timeline.current();
+        boolean hasCommitted = current != null && history().commitIn(current) != null;
         return switch (kind) {
             case RaisedAlarms.UNWORKABLE -> isUnknown;
             case RaisedAlarms.BLOCKED -> isUnknown || owed != null || (mark != null && !mark.getFired());
-            default -> isUnknown || mark != null;
+            default -> isUnknown || mark != null || hasCommitted;
         };
     }
 
-    /** The time, in the room, of the change that is being followed. */
-    final long happenedUs() {
-        return changedUs != null ? changedUs : tenure.steadyUs();
+    private Matches begin(Timeline.Sight sight) {
+        Matches derived = new Matches(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
+        matches = derived;
+        Match current = derived.timeline.current();
+        if (inherited != null && current != null) {
+            derived.verdicts.inheritDebt();
+            if (inherited.isOnRecord()) {
+                derived.history.noteAttempt(current.beginUs());
+            }
+        }
+        inherited = null;
+        return derived;
+    }
+
+    private boolean lacksABag() {
+        for (String bag : watched) {
+            if (tenure.state().shelves().bag(bag) == null || tenure.state().copies().isUnfinished(bag)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    final long dwellUs() {
+        return rule.dwell().toNanos() / 1000;
     }
 
     final void retire(String why) {
         retired = true;
-        healthWait.stop();
-        hindsight.stop();
+        restoreWait.stop();
         cancel(why);
+        if (matches != null) {
+            matches.verdicts.judgeAll();
+            matches.inquiries.stop();
+        }
     }
 
-    /** A match that the rule's new text meets too, with the same events, has not been missed. It is owed by that from now on. */
-    final boolean passesItsMatchTo(Trigger heir) {
-        OwedFiring due = owed;
-        Matcher.Solution same = due == null ? null : heir.match(heir.gone);
-        if (due == null || same == null || !heir.eventsIn(same.effects()).containsAll(due.events())) {
-            return false;
+    /** The match that a retired rule owed is missed, unless its new text meets that too, with the same events, and owes it from now on. */
+    final void bequeath(@Nullable Trigger heir, String why) {
+        OwedFiring due = owed != null ? owed : inherited;
+        dropOwed();
+        Match current = matches == null ? null : matches.timeline.current();
+        if (due == null || (matches != null && current != null && matches.history.commitIn(current) != null)) {
+            return;
         }
-        due.forget();
-        owed = null;
-        heir.owe(same.effects()).follow(due);
-        return true;
+        Matcher.Solution same = heir == null || heir.lacksABag() ? null : heir.match(heir.gone);
+        if (heir != null && same != null && Timeline.eventsIn(same.effects()).containsAll(due.events)) {
+            heir.inherited = due;
+        } else {
+            firings.failures.missed(rule, changed, excuse(why), due.events, !due.isOnRecord());
+        }
     }
 
     @Override
@@ -218,6 +251,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             owed.watch(this::holdup);
         }
         Disabled disabled = disabled();
+        if (tenure.isPaused() || (isResuming() && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves()) instanceof Matcher.Solution))) {
+            return false;
+        }
         if (enabling != null) {
             enabling.cancel();
         }
@@ -256,24 +292,16 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         loopSense.setOffAfter(change, cascade).ifPresent(length -> pace.setOffAfter(length, count));
     }
 
-    abstract void follow();
+    /** Starts or cancels firings to suit the match that stands. {@code solution} meets the lines now, if anything does. */
+    abstract void follow(Matches derived, Matcher.@Nullable Solution solution);
 
     abstract void cancel(String why);
 
     /** The firing that is next to commit. */
     abstract @Nullable HomeTransaction foremost();
 
-    /** Whether the present match has committed already, with other values. */
-    abstract boolean wasServed();
-
-    /** The oldest way to meet the {@code when} lines once some tuples are taken. A bag yet to be followed meets nothing. */
+    /** The oldest way to meet the {@code when} lines once some tuples are taken. */
     final Matcher.@Nullable Solution match(List<? extends Effect> takes) {
-        Shelves shelves = tenure.state().shelves();
-        for (String bag : watched) {
-            if (shelves.bag(bag) == null || tenure.state().copies().isUnfinished(bag)) {
-                return null;
-            }
-        }
         Matcher.Result result = Matcher.solve(rule.when(), Map.of(), view(takes));
         isFaulty = result instanceof Matcher.Fault;
         if (result instanceof Matcher.Fault fault) {
@@ -283,13 +311,13 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     /** The committed writes that count for this rule, and have yet to reach its bags. */
-    final List<Effect> awaited() {
+    private List<Effect> awaited() {
         return tenure.state().spread().missingFrom(watched, hasAlternatives);
     }
 
-    /** The bags with every commit whole, and without some tuples. */
+    /** The bags as they were last heard, with every commit whole, and without some tuples. */
     private Bags view(List<? extends Effect> takes) {
-        Bags shelves = tenure.isPaused() ? firings.unlogged : tenure.state().shelves();
+        Bags shelves = tenure.isPaused() ? firings.unlogged : isResuming() ? UnloggedBags.asLastHeard(tenure) : tenure.state().shelves();
         List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);
         return effects.isEmpty()
@@ -297,38 +325,38 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 : (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, effects);
     }
 
-    /** A match with these effects is due. It is a new one if an event of the last has gone. */
-    final OwedFiring owe(List<Effect> effects) {
-        if (owed != null && !allShown(owed.events())) {
-            lapse();
+    /** The logged readings of a device are from before a pause until it has joined again. */
+    private boolean isResuming() {
+        mayBeResuming = mayBeResuming
+                && watched.stream()
+                        .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
+                                && tenure.state().device(bag).beforeResume() != null);
+        return mayBeResuming;
+    }
+
+    /** The match that stands is due, and has been since this time within it. */
+    final OwedFiring owe(Matches derived, Match match, long atUs) {
+        if (owed != null && !isOwedFor(owed, derived, match)) {
+            dropOwed();
             pace.forgetFailures();
         }
-        OwedFiring due = owed != null ? owed : new OwedFiring(tenure, firings.failures, rule);
-        owed = due;
-        due.isFor(eventsIn(effects));
-        return due;
+        if (owed == null) {
+            owed = new OwedFiring(tenure, firings.failures, rule, atUs, match.events());
+            derived.history.noteOwed(match);
+        }
+        return owed;
     }
 
-    /** The match has ended. Its firing must have been cancelled by now. */
-    final void lapse() {
-        if (owed != null && hindsight.neverWas()) {
-            owed.forget();
+    private static boolean isOwedFor(OwedFiring due, Matches derived, Match match) {
+        return due.events.equals(match.events()) && (match.contains(due.matchUs) || derived.timeline.isHead(match));
+    }
+
+    /** No firing is due any more. Whether the match was missed is for {@link Verdicts} to say. */
+    final void dropOwed() {
+        if (owed != null) {
+            owed.stopWatching();
             owed = null;
-        } else if (owed != null) {
-            lapse(allShown(owed.events()) ? "its match ended" : "its event expired or was taken");
         }
-    }
-
-    final List<Effect.Take> eventsIn(List<Effect> effects) {
-        List<Effect.Take> events = new ArrayList<>(taken.size());
-        for (Effect effect : effects) {
-            if (effect instanceof Effect.Take take
-                    && DeviceTupleIds.isSampled(take.entry().id())
-                    && taken.contains(take.bag())) {
-                events.add(take);
-            }
-        }
-        return events;
     }
 
     final boolean allShown(List<Effect.Take> takes) {
@@ -345,7 +373,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (owed != null && previous == null) {
             owed.tried();
         }
-        cause.setDecision(Decision.newBuilder().setRule(rule.name()));
+        cause.getDecisionBuilder().setRule(rule.name());
         repeats.stamp(cause);
         return firings.home.begin(
                 new Work(
@@ -361,12 +389,31 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** The foremost firing has ended so. */
     final void account(@Nullable Decision decision) {
-        if (owed != null && decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            owed.forget();
-            owed = null;
+        if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            dropOwed();
+            if (!taken.isEmpty()) {
+                history().spent(eventsTakenBy(decision));
+            }
         } else if (owed != null && decision != null) {
             owed.aborted(decision);
+            if (owed.isOnRecord()) {
+                history().noteAttempt(owed.matchUs);
+            }
         }
+    }
+
+    final MatchHistory history() {
+        return requireNonNull(matches).history;
+    }
+
+    private List<Effect.Take> eventsTakenBy(Decision commit) {
+        List<Effect.Take> events = new ArrayList<>(0);
+        for (Op op : commit.getOpsList()) {
+            if (op.getVerb() == Verb.GET && DeviceTupleIds.isSampled(op.getEntry().getId())) {
+                events.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
+            }
+        }
+        return events;
     }
 
     @Override
@@ -378,9 +425,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             firings.committed(decision, pace.committed(transaction.reachedDevices()), count);
         } else if (decision != null) {
             choice.aborted(decision);
-            if (decision.getReason() == Reason.UNREACHABLE || decision.getReason() == Reason.DEADLINE) {
-                observation.failed(decision.getBag());
-            }
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
@@ -416,19 +460,21 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return kept;
     }
 
-    final void lapse(String why) {
-        OwedFiring lapsed = owed;
-        owed = null;
-        if (lapsed != null) {
-            Disabled disabled = disabled();
-            String cause = disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
-            lapsed.lapse(changed, tenure.isPaused() ? "its building was paused, and " + why : cause, wasServed());
+    /** Why a match has ended without a commit, with what kept the rule from firing. */
+    final String excuse(String why) {
+        Disabled disabled = disabled();
+        if (tenure.isPaused()) {
+            return "its building was paused, and " + why;
         }
+        return disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
     }
 
     private @Nullable String holdup() {
         Disabled disabled = disabled();
         HomeTransaction firing = foremost();
+        if (tenure.isPaused() || (firing == null && isResuming())) {
+            return "its building is paused";
+        }
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
         }

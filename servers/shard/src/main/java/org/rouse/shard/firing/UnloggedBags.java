@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -38,7 +38,7 @@ final class UnloggedBags implements Bags {
     private static final int HEARINGS_OF_THE_OLDEST = 3;
 
     private final Tenure tenure;
-    private final Consumer<String> onChange;
+    private final BiConsumer<String, @Nullable Long> onChange;
     private final Map<String, Said> devices = new HashMap<>();
 
     /** {@code entry} is null for a sensor without a reading. */
@@ -60,14 +60,14 @@ final class UnloggedBags implements Bags {
         Entry event;
     }
 
-    UnloggedBags(Tenure tenure, Consumer<String> onChange) {
+    UnloggedBags(Tenure tenure, BiConsumer<String, @Nullable Long> onChange) {
         this.tenure = tenure;
         this.onChange = onChange;
     }
 
     /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
     static Bags asLastHeard(Tenure tenure) {
-        return new UnloggedBags(tenure, bag -> {});
+        return new UnloggedBags(tenure, (bag, changedUs) -> {});
     }
 
     /** Gives the number up to which it has had all the device's samples. */
@@ -148,9 +148,6 @@ final class UnloggedBags implements Bags {
     }
 
     private void note(String name, Said said) {
-        if (tenure.clusterVersion() < 3) {
-            return;
-        }
         HeardInPause.Builder noted = HeardInPause.newBuilder()
                 .setDevice(name)
                 .setIncarnation(said.incarnation)
@@ -180,17 +177,18 @@ final class UnloggedBags implements Bags {
                         DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + sample.getNumber()),
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
+        Long takenUs = sample.hasAgeMs() ? Long.valueOf(tenure.steadyUs() - sample.getAgeMs() * 1000) : null;
         if (point.getRole() == PointSpec.Role.EVENT) {
             said.event = entry;
-            onChange.accept(device.getName());
+            onChange.accept(device.getName(), takenUs);
             said.event = null;
-            onChange.accept(device.getName());
+            onChange.accept(device.getName(), takenUs);
         } else if (point.getRole() == PointSpec.Role.SENSOR) {
             Shown before = said.sensors.put(point.getName(), new Shown(sample.getNumber(), entry));
-            onChange.accept(device.getName());
+            onChange.accept(device.getName(), takenUs);
             if (before != null && before.number > sample.getNumber()) {
                 said.sensors.put(point.getName(), before);
-                onChange.accept(device.getName());
+                onChange.accept(device.getName(), takenUs);
             }
         }
     }

@@ -58,6 +58,11 @@ public record Work(
             return cause;
         }
 
+        /** Its commit's outcome, with any doubt that it is the first of its match. */
+        default Decision.Builder withDoubt(Decision.Builder commit) {
+            return commit;
+        }
+
         /** What is set aside if its transaction meets an internal error. */
         default @Nullable Culprit culprit() {
             return null;

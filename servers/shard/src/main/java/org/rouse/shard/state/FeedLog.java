@@ -42,7 +42,7 @@ public final class FeedLog {
         keep(change.setCursor(cursor + 1).setBag(bag).setTakenSteadyUs(takenUs).build());
     }
 
-    /** The changes of this fact come of a sample that was taken then. */
+    /** The changes of this fact come of a sample that was taken then, or of a commit that was made then. */
     void dateFact(long steadyUs) {
         takenUs = steadyUs;
     }

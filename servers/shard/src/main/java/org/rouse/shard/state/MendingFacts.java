@@ -144,7 +144,7 @@ final class MendingFacts {
                 ? mark.toBuilder().clearFiredSteadyUs().build()
                 : mark.toBuilder()
                         .setSinceSteadyUs(steadyUs)
-                        .setBeganSteadyUs(steadyUs)
+                        .setBeganSteadyUs(state.factVersion >= 4 ? mark.getBeganSteadyUs() : steadyUs)
                         .clearBeganWallUs()
                         .clearCrossedOutage()
                         .build());

@@ -155,6 +155,9 @@ final class TransactionFacts {
             long steadyUs,
             boolean supersedes) {
         state.unapplied.forgetOld(steadyUs);
+        if (state.factVersion >= 4) {
+            state.shelves.feed().dateFact(steadyUs);
+        }
         for (Op op : ops) {
             if (!state.plan.owns(op.getBag())
                     || op.getBag().equals(Names.ALARMS)

@@ -1,0 +1,243 @@
+package org.rouse.shard.firing;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Alternatives;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.RulePast;
+
+/**
+ * A rule's {@link Timeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
+ * by a time within it, since a late step can move either end.
+ *
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. Any other needs only its {@link Mark}.
+ */
+final class MatchHistory {
+    final Timeline timeline;
+
+    private final Tenure tenure;
+    private final long id;
+    private final boolean isLogged;
+    private final boolean hasAlternatives;
+
+    /** The matches that have committed or are on record as missed, and so need no verdict. */
+    private final NavigableSet<Long> settled = new TreeSet<>();
+
+    /** For a rule with alternatives: the commits that were each taken for the first of a match. */
+    private final NavigableSet<Long> firsts = new TreeSet<>();
+
+    /** The matches that this leader has seen due, and those for which it has an aborted attempt on record. */
+    private final NavigableSet<Long> owed = new TreeSet<>();
+
+    private final NavigableSet<Long> attempted = new TreeSet<>();
+
+    /** It is not fired if the values that it committed with have changed since. */
+    private @Nullable Mark lastCommit;
+
+    private boolean isSpent;
+    private boolean hasNews;
+    private boolean logsWhole;
+
+    MatchHistory(Tenure tenure, Watermarks watermarks, long id, Rule rule, Timeline.Sight sight, long startUs) {
+        this.tenure = tenure;
+        this.id = id;
+        RulePast past = tenure.state().pasts().of(id);
+        timeline = new Timeline(tenure, watermarks, rule, past, sight, startUs);
+        isLogged = timeline.tracks.stream().map(Track::bag).distinct().count() > 1;
+        hasAlternatives = Alternatives.occurIn(rule.when());
+        hasNews = past.getLinesCount() == 0;
+        settled.addAll(past.getRecordedSteadyUsList());
+        firsts.addAll(past.getFirstsSteadyUsList());
+        lastCommit = past.hasEnded() ? past.getEnded() : null;
+        timeline.observe(sight, false);
+        inherit(past, tenure.state().mark(id));
+    }
+
+    /** The mark was logged with the steps, so it speaks of the match that stands. */
+    private void inherit(RulePast past, @Nullable Mark mark) {
+        // Release 0.3.0 numbered its steps, and did not list the matches that it had dealt with as they came.
+        logsWhole = past.getLinesList().stream()
+                .flatMap(line -> line.getStepsList().stream())
+                .anyMatch(step -> step.getTurn() > 0);
+        for (Match match : logsWhole ? timeline.matches() : List.<Match>of()) {
+            if (!match.isOpen()) {
+                settle(match.beginUs());
+            }
+        }
+        Match current = timeline.current();
+        if (past.hasHeadBeganSteadyUs()) {
+            timeline.headBeganAt(past.getHeadBeganSteadyUs());
+        } else if (mark != null && current != null && timeline.isHead(current)) {
+            timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
+        }
+        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null) {
+            boolean isDated = mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
+            long atUs = isDated ? mark.getFiredSteadyUs() : timeline.newestStepUs(current, track -> true);
+            served(mark.toBuilder().setFiredSteadyUs(atUs).build());
+        }
+    }
+
+    /** Gives the time of the oldest new step, or null if there is none. */
+    @Nullable
+    Long observe(Timeline.Sight sight) {
+        Long fromUs = timeline.observe(sight, isSpent);
+        isSpent = false;
+        hasNews |= fromUs != null;
+        return fromUs;
+    }
+
+    @Nullable
+    Mark lastCommit() {
+        return lastCommit;
+    }
+
+    @Nullable
+    Mark commitIn(Match match) {
+        return lastCommit != null && match.contains(lastCommit.getFiredSteadyUs()) ? lastCommit : null;
+    }
+
+    /** The match at the mark's time has had its firing. */
+    void served(Mark mark) {
+        lastCommit = mark;
+        hasNews = true;
+        settle(mark.getFiredSteadyUs());
+    }
+
+    /** Some of the match may have been forgotten while the firing was under way. */
+    void committed(Mark mark, boolean isFirst) {
+        long atUs = Math.max(mark.getFiredSteadyUs(), timeline.horizonUs());
+        if (isFirst && hasAlternatives) {
+            firsts.add(atUs);
+        }
+        served(mark.toBuilder().setFiredSteadyUs(atUs).build());
+    }
+
+    /** The values that the last commit used have changed, so its match is due again. */
+    void outdate() {
+        if (lastCommit != null && lastCommit.getFired()) {
+            lastCommit = lastCommit.toBuilder().setFired(false).build();
+            hasNews = true;
+        }
+    }
+
+    /** A firing has committed and taken these events, or a tuple that is none. That ends its match, whatever else may fit. */
+    void spent(List<Effect.Take> events) {
+        Match current = timeline.current();
+        if (current != null && events.containsAll(current.events())) {
+            settle(timeline.newestStepUs(current, track -> true));
+            isSpent = true;
+        }
+    }
+
+    void settle(long atUs) {
+        hasNews |= settled.add(atUs);
+    }
+
+    /** An event is one match, however often the other lines came and went while it waited. */
+    boolean isSettled(Match match) {
+        return isIn(settled, match)
+                || (!match.events().isEmpty()
+                        && timeline.matches().stream()
+                                .anyMatch(other -> other.events().equals(match.events()) && isIn(settled, other)));
+    }
+
+    /** The first time between these two that names a settled match, or null. */
+    @Nullable
+    Long settledWithin(long fromUs, long untilUs) {
+        Long atUs = settled.ceiling(fromUs);
+        return atUs != null && atUs < untilUs ? atUs : null;
+    }
+
+    void noteOwed(Match match) {
+        owed.add(match.beginUs());
+    }
+
+    boolean wasOwed(Match match) {
+        return isIn(owed, match);
+    }
+
+    void noteAttempt(long atUs) {
+        attempted.add(Math.max(atUs, timeline.horizonUs()));
+    }
+
+    boolean wasAttempted(Match match) {
+        return isIn(attempted, match);
+    }
+
+    /** The commits of this match that were each taken for its first, oldest first. Whatever is removed from the set is forgotten. */
+    NavigableSet<Long> firstsIn(Match match) {
+        return firsts.subSet(match.beginUs(), true, match.endUs(), false);
+    }
+
+    /** Something has changed that the next leader should know, though no step has. */
+    void touch() {
+        hasNews = true;
+    }
+
+    /** Ends a review. Nothing after {@code neededUs} is forgotten. */
+    void close(long neededUs) {
+        if (isLogged && !hasNews) {
+            return;
+        }
+        List<Match> before = List.copyOf(timeline.matches());
+        long beforeUs = timeline.horizonUs();
+        timeline.forgetOld(neededUs);
+        if (timeline.horizonUs() != beforeUs) {
+            long horizonUs = timeline.horizonUs();
+            moveUp(horizonUs, before.stream().filter(match -> match.contains(horizonUs)).findAny().map(Match::beginUs).orElse(horizonUs));
+        }
+        if (isLogged) {
+            log();
+        }
+        hasNews = false;
+    }
+
+    /** The times that name the match at the new horizon go on naming it. Those of earlier matches go. */
+    private void moveUp(long horizonUs, long headBeginUs) {
+        for (NavigableSet<Long> times : List.of(settled, firsts, owed, attempted)) {
+            Long lastUs = times.lower(horizonUs);
+            if (lastUs != null) {
+                times.headSet(horizonUs).clear();
+                if (lastUs >= headBeginUs) {
+                    times.add(horizonUs);
+                }
+            }
+        }
+        if (lastCommit != null && lastCommit.getFiredSteadyUs() < horizonUs) {
+            lastCommit = lastCommit.getFiredSteadyUs() < headBeginUs
+                    ? null
+                    : lastCommit.toBuilder().setFiredSteadyUs(horizonUs).build();
+        }
+    }
+
+    private void log() {
+        boolean isVersion4 = tenure.clusterVersion() >= 4;
+        RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
+        timeline.tracks.forEach(track -> news.addLines(track.takeNews(logsWhole, isVersion4 && hasAlternatives)));
+        logsWhole = false;
+        if (lastCommit != null) {
+            Match match = timeline.matchAt(lastCommit.getFiredSteadyUs());
+            news.setEnded(lastCommit).setEndedSteadyUs(match == null || match.isOpen() ? 0 : match.endUs());
+        }
+        Match head = timeline.matchAt(timeline.horizonUs());
+        if (isVersion4) {
+            news.addAllCutsSteadyUs(timeline.cuts()).addAllFirstsSteadyUs(firsts);
+            if (head != null) {
+                news.setHeadBeganSteadyUs(timeline.beganUs(head));
+            }
+        }
+        tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
+    }
+
+    private static boolean isIn(NavigableSet<Long> times, Match match) {
+        Long atUs = times.ceiling(match.beginUs());
+        return atUs != null && atUs < match.endUs();
+    }
+}

@@ -1,0 +1,117 @@
+package org.rouse.shard.firing;
+
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Priority;
+import org.rouse.shard.firing.Takeovers.Takeover;
+import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.Track.Step;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Mark;
+
+/** Tells from when the {@code when for} of the match that stands counts. Time in which the lines were not surely met does not count. */
+final class MatchTimer {
+    private static final int RESTARTS_FOR_AN_ALARM = 3;
+
+    /** A question that can wait for a device's window is answered within about this. */
+    private static final long NEARLY_DUE_US = 15_000_000;
+
+    private final Trigger trigger;
+    private boolean isInherited = true;
+
+    /** The timer began again at this time, for a cause that the steps do not show: a pause, or something that they have forgotten. */
+    private long floorUs = Track.EVER_US;
+
+    private long lastSinceUs = Track.EVER_US;
+    private long lastObservedUs = Track.EVER_US;
+    private int restarts;
+
+    MatchTimer(Trigger trigger) {
+        this.trigger = trigger;
+    }
+
+    /** @param takeover the newest that nobody has vouched for, if it counts */
+    long sinceUs(Matches derived, Match match, @Nullable Takeover takeover) {
+        Timeline timeline = derived.timeline;
+        long sinceUs = Math.max(timeline.beganUs(match), takeover == null ? Track.EVER_US : takeover.atUs());
+        if (trigger.dwellUs() == 0) {
+            return sinceUs;
+        }
+        long observedUs = observedSinceUs(timeline, match);
+        countRestart(observedUs);
+        sinceUs = Math.max(sinceUs, observedUs);
+        Mark mark = trigger.tenure.state().mark(trigger.id);
+        if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
+            floorUs = mark.getSinceSteadyUs();
+        } else if (lastSinceUs <= timeline.horizonUs() && timeline.isHead(match)) {
+            floorUs = Math.max(floorUs, lastSinceUs);
+        }
+        isInherited = false;
+        lastSinceUs = Math.max(sinceUs, floorUs);
+        return lastSinceUs;
+    }
+
+    boolean isNearlyDue(Matches derived, Match match) {
+        return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.tenure.steadyUs() < NEARLY_DUE_US;
+    }
+
+    /** Shows the log a match that has yet to fire. Only one with a timer needs a mark. */
+    void mark(long beganUs, long sinceUs) {
+        Tenure tenure = trigger.tenure;
+        Mark mark = tenure.state().mark(trigger.id);
+        if (trigger.dwellUs() == 0) {
+            clear();
+            return;
+        }
+        boolean isSame = mark != null && !mark.getFired() && mark.getBeganSteadyUs() == beganUs;
+        if (mark != null && isSame && mark.getSinceSteadyUs() == sinceUs) {
+            return;
+        }
+        Mark.Builder next = mark != null && isSame
+                ? mark.toBuilder()
+                : Mark.newBuilder()
+                        .setRule(trigger.id)
+                        .setMatching(true)
+                        .setBeganSteadyUs(beganUs)
+                        .setBeganWallUs(tenure.wallUs(beganUs));
+        tenure.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));
+    }
+
+    /** Shows the log that no timer runs and no match has fired. */
+    void clear() {
+        isInherited = false;
+        restarts = 0;
+        if (trigger.tenure.state().mark(trigger.id) != null) {
+            trigger.tenure.log().record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));
+        }
+    }
+
+    /** The end of the last time in which the match rested on a line that nobody watched. */
+    private static long observedSinceUs(Timeline timeline, Match match) {
+        if (timeline.tracks.stream().allMatch(track -> track.steps().stream().noneMatch(Step::isUnobserved))) {
+            return Track.EVER_US;
+        }
+        long sinceUs = Track.EVER_US;
+        for (long atUs : timeline.truth.times(match.beginUs(), match.endUs()).descendingSet()) {
+            if (!timeline.truth.holds(atUs, track -> track.at(atUs).isUnobserved())) {
+                return sinceUs;
+            }
+            sinceUs = atUs;
+        }
+        return Track.EVER_US;
+    }
+
+    private void countRestart(long observedUs) {
+        if (observedUs > lastObservedUs
+                && !isInherited
+                && ++restarts == RESTARTS_FOR_AN_ALARM
+                && trigger.rule.priority() == Priority.SAFETY) {
+            trigger.firings.failures.alarm(
+                    "blocked",
+                    trigger.rule,
+                    "this safety rule matches, but its timer keeps starting again, as " + trigger.changed
+                            + " does not go on observing");
+        }
+        lastObservedUs = Math.max(lastObservedUs, observedUs);
+    }
+}

@@ -1,0 +1,37 @@
+package org.rouse.shard.firing;
+
+/** All that is derived of one rule's matches, in the order in which a review brings it up to date. */
+final class Matches {
+    final MatchHistory history;
+    final Timeline timeline;
+    final Takeovers takeovers;
+    final Inquiries inquiries;
+    final Verdicts verdicts;
+
+    Matches(Trigger trigger, Timeline.Sight sight, long startUs) {
+        Watermarks watermarks = trigger.firings.watermarks;
+        history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, sight, startUs);
+        timeline = history.timeline;
+        takeovers = new Takeovers(timeline);
+        inquiries = new Inquiries(
+                trigger.tenure, watermarks, trigger.rule.priority(), () -> trigger.firings.review(trigger));
+        verdicts = new Verdicts(trigger, history, takeovers, inquiries);
+    }
+
+    /** Before the trigger acts. */
+    void observe(Timeline.Sight sight) {
+        Long stepUs = history.observe(sight);
+        if (stepUs != null) {
+            verdicts.judgeForgotten(stepUs);
+        }
+        if (takeovers.follow(stepUs)) {
+            history.touch();
+        }
+    }
+
+    /** After it has acted, so that the attempts which it has cancelled are on record. */
+    void conclude() {
+        history.close(verdicts.judge());
+        inquiries.close();
+    }
+}

@@ -1,0 +1,348 @@
+package org.rouse.shard.firing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Line;
+import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.Track.Step;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.RulePast;
+import org.rouse.tuples.DeviceTupleIds;
+
+/**
+ * A rule's matches, as a function of the steps of its lines. Nothing else says when a match began or ended. A step that comes late is put where
+ * it belongs, and the matches from there on are worked out again, so a new leader that has the same steps has the same matches.
+ *
+ * <p>With no timer and nothing that can come out of order, the order of arrival is the order in the room. Such a rule needs no steps: each
+ * change only extends its matches.
+ */
+final class Timeline {
+    /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
+    static final long BLUR_US = 1_000_000;
+
+    private static final long OPEN = Long.MAX_VALUE;
+    private static final int MOST_STEPS = 64;
+
+    final List<Track> tracks = new ArrayList<>(0);
+    final Truth truth;
+
+    private final Tenure tenure;
+    private final List<Match> matches = new ArrayList<>(2);
+
+    /** The times at which a commit took its match's tuple, so that the next match began. */
+    private final NavigableSet<Long> cuts = new TreeSet<>();
+
+    /** No match is known from before this time. */
+    private long horizonUs;
+
+    /** When the match that stands at the horizon began. */
+    private long headBeganUs;
+
+    private long newestUs;
+
+    /** Since when the bags have been overlaid with a commit that is on its way. Null unless this leader saw that begin. */
+    private @Nullable Long awaitedSinceUs;
+
+    private boolean awaitsNothing;
+
+    /**
+     * A stretch of time in which the lines are met, if each has stayed as it was last heard.
+     *
+     * @param events those that its firing would take. Another event makes another match
+     */
+    record Match(long beginUs, long endUs, List<Effect.Take> events) {
+        boolean isOpen() {
+            return endUs == OPEN;
+        }
+
+        boolean contains(long atUs) {
+            return atUs >= beginUs && atUs < endUs;
+        }
+    }
+
+    /**
+     * What a rule's bags show now.
+     *
+     * @param changedUs when the last change really happened, if the news of it came late
+     * @param awaited the committed writes that {@code bags} show ahead of their arrival
+     * @param match the oldest way to meet the lines in {@code bags}
+     */
+    record Sight(
+            String changed,
+            @Nullable Long changedUs,
+            Bags bags,
+            List<Effect> awaited,
+            Matcher.@Nullable Solution match) {}
+
+    /** @param startUs when the first steps are taken to have happened, if the log has none */
+    Timeline(Tenure tenure, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
+        this.tenure = tenure;
+        List<Line.Seek> seeks = rule.when().stream()
+                .filter(Line.Seek.class::isInstance)
+                .map(Line.Seek.class::cast)
+                .toList();
+        Map<String, List<Line.Seek>> byBag = seeks.stream().collect(Collectors.groupingBy(Line.Seek::bag));
+        if (!rule.dwell().isZero() || (byBag.size() > 1 && seeks.stream().anyMatch(watermarks::mayComeLate))) {
+            seeks.forEach(line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
+        }
+        truth = new Truth(rule.when(), tracks);
+        horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? Track.EVER_US : startUs;
+        for (int index = 0; index < tracks.size(); index++) {
+            Track track = tracks.get(index);
+            if (past.getLinesCount() > 0) {
+                track.resume(past.getLines(index));
+            } else {
+                track.begin(track.look(sight.bags, sight.match).dated(startUs, false));
+            }
+        }
+        findHorizon();
+        newestUs = truth.times(horizonUs, OPEN).last();
+        headBeganUs = horizonUs == Track.EVER_US ? tenure.steadyUs() : horizonUs;
+        if (past.getLinesCount() > 0 && !tracks.isEmpty()) {
+            cuts.addAll(past.getCutsSteadyUsList());
+            derive(horizonUs);
+        } else {
+            extend(horizonUs, eventsOf(sight));
+        }
+    }
+
+    static List<Effect.Take> eventsIn(List<Effect> effects) {
+        List<Effect.Take> events = new ArrayList<>(0);
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.Take take && DeviceTupleIds.isSampled(take.entry().id())) {
+                events.add(take);
+            }
+        }
+        return events;
+    }
+
+    /** Oldest first. */
+    List<Match> matches() {
+        return matches;
+    }
+
+    @Nullable
+    Match current() {
+        return matches.isEmpty() || !matches.get(matches.size() - 1).isOpen() ? null : matches.get(matches.size() - 1);
+    }
+
+    @Nullable
+    Match matchAt(long atUs) {
+        for (Match match : matches) {
+            if (match.contains(atUs)) {
+                return match;
+            }
+        }
+        return null;
+    }
+
+    long horizonUs() {
+        return horizonUs;
+    }
+
+    NavigableSet<Long> cuts() {
+        return cuts;
+    }
+
+    boolean isHead(Match match) {
+        return match.beginUs <= horizonUs;
+    }
+
+    /** When it began, even if that was before the horizon. */
+    long beganUs(Match match) {
+        return isHead(match) ? headBeganUs : match.beginUs;
+    }
+
+    void headBeganAt(long atUs) {
+        headBeganUs = atUs;
+    }
+
+    /** The newest step of these lines within the current match. Each one's vote vouches for all the time since its own. */
+    long newestStepUs(Match current, Predicate<Track> lines) {
+        long atUs = current.beginUs;
+        for (Track track : tracks) {
+            atUs = lines.test(track) ? Math.max(atUs, track.last().atUs()) : atUs;
+        }
+        return atUs;
+    }
+
+    /** Whether two changes are of different lines, and their times too rough to tell that the first came first. */
+    boolean isBlurred(long fromUs, long untilUs) {
+        boolean isRough = false;
+        boolean isGuessed = false;
+        for (Track track : tracks) {
+            if (track.stepsAt(fromUs) && track.stepsAt(untilUs)) {
+                return false;
+            }
+            if (track.stepsAt(fromUs) || track.stepsAt(untilUs)) {
+                isRough |= track.mayComeLate();
+                isGuessed |= track.stepsAt(fromUs) && track.at(fromUs).isGuess();
+            }
+        }
+        return isGuessed || (isRough && untilUs - fromUs < blurUs(fromUs));
+    }
+
+    long blurUs(long atUs) {
+        return BLUR_US + Math.max(0, tenure.steadyUs() - atUs) / 50;
+    }
+
+    /**
+     * Takes in what has changed. It gives the time of the oldest new step, or null if there is none.
+     *
+     * @param isSpent whether the rule has just committed, and taken its match's tuple
+     */
+    @Nullable
+    Long observe(Sight sight, boolean isSpent) {
+        long nowUs = Math.max(tenure.steadyUs(), newestUs + 1);
+        Long breakUs = revealBreak(sight);
+        Long stepUs = addSteps(sight, nowUs);
+        if (isSpent) {
+            stepUs = stepUs != null ? stepUs : Long.valueOf(nowUs);
+            cuts.add(stepUs);
+        }
+        Long fromUs = breakUs != null ? breakUs : stepUs;
+        long latestUs = Math.max(newestUs, stepUs != null ? stepUs : newestUs);
+        if (fromUs != null && fromUs <= newestUs) {
+            derive(Math.max(fromUs, horizonUs));
+        } else if (fromUs != null) {
+            extend(fromUs, eventsOf(sight));
+        }
+        newestUs = latestUs;
+        // The steps do not tell of a search that cannot be worked out, and a rule without steps has only this.
+        Match current = current();
+        if (!Objects.equals(current == null ? null : current.events, eventsOf(sight))) {
+            newestUs = Math.max(nowUs, newestUs + 1);
+            extend(newestUs, eventsOf(sight));
+        }
+        if (!sight.awaited.isEmpty() && awaitsNothing) {
+            awaitedSinceUs = stepUs != null ? stepUs : Long.valueOf(nowUs);
+            newestUs = Math.max(newestUs, awaitedSinceUs);
+        }
+        awaitsNothing = sight.awaited.isEmpty();
+        awaitedSinceUs = awaitsNothing ? null : awaitedSinceUs;
+        return fromUs;
+    }
+
+    /** Drops what no late step can change any more, and what there is no room for. Nothing after {@code neededUs} goes. */
+    void forgetOld(long neededUs) {
+        long atUs = Long.MAX_VALUE;
+        long crowdedUs = matches.size() > MOST_STEPS ? matches.get(matches.size() - MOST_STEPS).beginUs : Track.EVER_US;
+        for (Track track : tracks) {
+            atUs = Math.min(atUs, track.watermarkUs());
+            int surplus = track.steps().size() - MOST_STEPS;
+            crowdedUs = surplus > 0 ? Math.max(crowdedUs, track.steps().get(surplus).atUs()) : crowdedUs;
+        }
+        atUs = Math.min(atUs, tenure.steadyUs());
+        atUs = Math.min(neededUs, Math.max(crowdedUs, atUs - 2 * blurUs(atUs)));
+        for (Track track : tracks) {
+            track.forgetBefore(atUs);
+        }
+        long beforeUs = horizonUs;
+        findHorizon();
+        Match current = current();
+        if (tracks.isEmpty()) {
+            horizonUs = current != null ? current.beginUs : newestUs;
+        }
+        if (horizonUs == beforeUs) {
+            return;
+        }
+        matches.removeIf(match -> match.endUs <= horizonUs);
+        cuts.headSet(horizonUs, true).clear();
+        Match head = matchAt(horizonUs);
+        headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
+        if (head != null) {
+            matches.set(0, new Match(horizonUs, head.endUs, head.events));
+        }
+    }
+
+    private void findHorizon() {
+        for (Track track : tracks) {
+            horizonUs = Math.max(horizonUs, track.steps().get(0).atUs());
+        }
+    }
+
+    /** The changes of one fact share a time, so that no state between them is ever seen. */
+    private @Nullable Long addSteps(Sight sight, long nowUs) {
+        Long changedUs = sight.changedUs;
+        long atUs = changedUs != null && changedUs < tenure.steadyUs() ? changedUs : nowUs;
+        Map<Track, Step> news = new LinkedHashMap<>(0);
+        for (Track track : tracks) {
+            Step seen = track.look(sight.bags, sight.match);
+            if (track.followGap(atUs) || track.isNews(seen)) {
+                news.put(track, seen);
+                atUs = Math.max(atUs, track.last().atUs() + 1);
+            }
+        }
+        if (news.isEmpty()) {
+            return null;
+        }
+        boolean isGuess = changedUs != null
+                && tenure.plan().devices().containsKey(sight.changed)
+                && tenure.state().device(sight.changed).isLooselyDated();
+        for (Map.Entry<Track, Step> step : news.entrySet()) {
+            step.getKey().add(step.getValue().dated(atUs, isGuess));
+        }
+        return atUs;
+    }
+
+    /** An awaited write hides the earlier changes to its bag that are still on their way. One of those that fails its line was a break. */
+    private @Nullable Long revealBreak(Sight sight) {
+        Long untilUs = awaitedSinceUs;
+        if (untilUs == null || sight.awaited.stream().noneMatch(write -> write.bag().equals(sight.changed))) {
+            return null;
+        }
+        for (List<Track> group : truth.groups()) {
+            Track track = group.size() == 1 ? group.get(0) : null;
+            if (track != null && track.bag().equals(sight.changed) && track.last().atUs() < untilUs - 1) {
+                Step before = track.last();
+                Step beneath = track.look(tenure.state().shelves(), sight.match);
+                if (track.mayHold(before) && !track.mayHold(beneath) && track.mayHold(track.look(sight.bags, sight.match))) {
+                    track.add(beneath.dated(untilUs - 1, false));
+                    track.add(before.dated(untilUs, false));
+                    return untilUs - 1;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void derive(long fromUs) {
+        matches.removeIf(match -> match.beginUs >= fromUs);
+        Match last = matches.isEmpty() ? null : matches.get(matches.size() - 1);
+        if (last != null && last.endUs >= fromUs) {
+            matches.set(matches.size() - 1, new Match(last.beginUs, OPEN, last.events));
+        }
+        NavigableSet<Long> times = new TreeSet<>(cuts.tailSet(fromUs));
+        times.addAll(truth.times(fromUs, OPEN));
+        times.forEach(atUs -> extend(atUs, truth.presumed(atUs)));
+    }
+
+    /** @param events null if the lines are not met from this time on */
+    private void extend(long atUs, @Nullable List<Effect.Take> events) {
+        Match current = current();
+        boolean ends = current != null && (!current.events.equals(events) || cuts.contains(atUs));
+        if (current != null && ends) {
+            matches.set(matches.size() - 1, new Match(current.beginUs, atUs, current.events));
+        }
+        if (events != null && (current == null || ends)) {
+            matches.add(new Match(atUs, OPEN, events));
+        }
+    }
+
+    private static @Nullable List<Effect.Take> eventsOf(Sight sight) {
+        return sight.match == null ? null : eventsIn(sight.match.effects());
+    }
+}

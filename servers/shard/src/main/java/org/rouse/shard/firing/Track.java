@@ -1,0 +1,242 @@
+package org.rouse.shard.firing;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.rules.Line;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.Notes;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Value;
+
+/** The steps of one line of a rule, and its watermark. A step is dated by when it happened, and not by when the shard heard of it. */
+final class Track {
+    /** The time of a first step that is presumed to have stood for ever. */
+    static final long EVER_US = Long.MIN_VALUE / 2;
+
+    private static final int MOST_TUPLES = 16;
+
+    final Line.Seek line;
+
+    private final Tenure tenure;
+    private final Watermarks watermarks;
+    private final Pattern pattern;
+    private final boolean hasVariables;
+    private final boolean bagHasVariables;
+    private final List<Pattern> bagPatterns;
+    private final List<Step> steps = new ArrayList<>(2);
+    private final boolean mayComeLate;
+    private long lastChangedUs = EVER_US;
+    private long loggedWatermarkUs = EVER_US;
+    private int unlogged;
+    private int gaps;
+
+    /**
+     * What fitted the line from one time until its next step.
+     *
+     * @param isCrowded too many tuples fitted to keep. It then has one if the whole rule matched, and none if not
+     * @param isGuess its time is only a lower bound
+     * @param isUnobserved nobody watched the bag, so its tuples are only those of the step before
+     */
+    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, boolean isUnobserved) {
+        static Step of(RulePast.Step logged) {
+            return new Step(
+                    logged.getAtSteadyUs(),
+                    logged.getTuplesList().stream().map(Protos::entry).toList(),
+                    logged.getTooManyTuples(),
+                    logged.getTimeIsAGuess(),
+                    logged.getUnobserved());
+        }
+
+        Step dated(long newUs, boolean guess) {
+            return new Step(newUs, tuples, isCrowded, guess, false);
+        }
+
+        RulePast.Step.Builder logged(int clusterVersion) {
+            RulePast.Step.Builder step = RulePast.Step.newBuilder()
+                    .setAtSteadyUs(atUs)
+                    .setTooManyTuples(isCrowded)
+                    .setTimeIsAGuess(isGuess)
+                    .setUnobserved(isUnobserved && clusterVersion >= 4);
+            tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
+            return step;
+        }
+    }
+
+    /** @param ofItsBag all the rule's lines on its bag. Each is tried on its tuples, so an old one stands only for a newer that none can tell from it */
+    Track(Tenure tenure, Watermarks watermarks, Line.Seek line, List<Line.Seek> ofItsBag) {
+        this.tenure = tenure;
+        this.watermarks = watermarks;
+        this.line = line;
+        pattern = patternOf(line);
+        hasVariables = !line.variables().isEmpty();
+        bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
+        bagPatterns = ofItsBag.stream().map(Track::patternOf).toList();
+        mayComeLate = watermarks.mayComeLate(line);
+        gaps = countGaps();
+    }
+
+    void begin(Step first) {
+        Notes.Change change = tenure.state().notes().lastChange(bag());
+        lastChangedUs = change == null ? EVER_US : change.steadyUs();
+        add(first);
+    }
+
+    void resume(RulePast.Line logged) {
+        logged.getStepsList().forEach(step -> steps.add(Step.of(step)));
+        loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
+    }
+
+    String bag() {
+        return line.bag();
+    }
+
+    boolean mayComeLate() {
+        return mayComeLate;
+    }
+
+    List<Step> steps() {
+        return steps;
+    }
+
+    Step last() {
+        return steps.get(steps.size() - 1);
+    }
+
+    /** The first step stands for the times before it too. */
+    Step at(long atUs) {
+        int index = steps.size() - 1;
+        while (index > 0 && steps.get(index).atUs > atUs) {
+            index--;
+        }
+        return steps.get(index);
+    }
+
+    boolean stepsAt(long atUs) {
+        return at(atUs).atUs == atUs;
+    }
+
+    /** Whether what it showed at this time has been forgotten, or was never logged. */
+    boolean isForgottenAt(long atUs) {
+        return atUs < Math.max(steps.get(0).atUs, lastChangedUs) && (steps.size() == 1 || atUs < steps.get(1).atUs);
+    }
+
+    /** No step can still come that is older than this. */
+    long watermarkUs() {
+        return mayComeLate
+                ? Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag()))
+                : Long.MAX_VALUE;
+    }
+
+    boolean isUnheardAt(long atUs) {
+        return watermarkUs() < atUs;
+    }
+
+    /** Whether the line, taken alone, may be met by this step. */
+    boolean mayHold(Step step) {
+        return step.isCrowded || step.tuples.isEmpty() == line.is(Line.Verb.NONE);
+    }
+
+    /** What these bags show the line, as a step that has yet to be dated. One tuple stands for all if the line asks nothing more of it. */
+    Step look(Bags bags, Matcher.@Nullable Solution match) {
+        Iterator<Entry> found = bags.find(bag(), pattern);
+        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1;
+        List<Entry> tuples = new ArrayList<>(1);
+        while (tuples.size() < most && found.hasNext()) {
+            tuples.add(found.next());
+        }
+        if (!hasVariables || !found.hasNext()) {
+            return new Step(EVER_US, tuples, false, false, false);
+        }
+        List<Entry> witness = match == null
+                ? List.of()
+                : List.of(Timeline.eventsIn(match.effects()).stream()
+                        .filter(event -> event.bag().equals(bag()))
+                        .map(Effect.Take::entry)
+                        .findFirst()
+                        .orElse(tuples.get(0)));
+        return new Step(EVER_US, witness, true, false, false);
+    }
+
+    boolean isNews(Step seen) {
+        List<Entry> before = last().tuples;
+        if (seen.isCrowded != last().isCrowded || seen.tuples.size() != before.size()) {
+            return true;
+        }
+        if ((bagHasVariables && !seen.isCrowded) || takesEventsOf(seen)) {
+            return !seen.tuples.equals(before);
+        }
+        return !seen.isCrowded && bagPatterns.size() > 1 && !fits(seen.tuples).equals(fits(before));
+    }
+
+    boolean takesEventsOf(Step step) {
+        return line.is(Line.Verb.GET)
+                && !step.tuples.isEmpty()
+                && DeviceTupleIds.isSampled(step.tuples.get(0).id());
+    }
+
+    /** Whether the bag has just come back from a time in which nobody watched it. If so, that time has become a step. */
+    boolean followGap(long untilUs) {
+        int before = gaps;
+        gaps = countGaps();
+        if (gaps == before) {
+            return false;
+        }
+        long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
+        add(new Step(fromUs, last().tuples, last().isCrowded, false, true));
+        return true;
+    }
+
+    void add(Step step) {
+        if (!steps.isEmpty() && step.atUs <= last().atUs) {
+            throw new IllegalStateException("the steps of " + bag() + " are out of order");
+        }
+        loggedWatermarkUs = Math.min(loggedWatermarkUs, step.atUs);
+        steps.add(step);
+        unlogged++;
+    }
+
+    void forgetBefore(long atUs) {
+        while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
+            steps.remove(0);
+        }
+    }
+
+    /** The steps that the log lacks, or all. The log is taken to have them from now on. */
+    RulePast.Line.Builder takeNews(boolean whole, boolean withWatermark) {
+        int kept = whole ? 0 : Math.max(0, steps.size() - unlogged);
+        RulePast.Line.Builder news = RulePast.Line.newBuilder().setKept(kept);
+        steps.subList(kept, steps.size()).forEach(step -> news.addSteps(step.logged(tenure.clusterVersion())));
+        unlogged = 0;
+        if (withWatermark && mayComeLate) {
+            loggedWatermarkUs = watermarkUs();
+            news.setWatermarkSteadyUs(loggedWatermarkUs);
+        }
+        return news;
+    }
+
+    /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
+    private int countGaps() {
+        return tenure.state()
+                .shelves()
+                .gaps(bag(), point -> line.is(Line.Verb.NONE) && line.fields().get(0).condition().accepts(Value.of(point)));
+    }
+
+    private List<Boolean> fits(List<Entry> tuples) {
+        return tuples.stream()
+                .flatMap(entry -> bagPatterns.stream().map(each -> each.fits(entry.tuple())))
+                .toList();
+    }
+
+    private static Pattern patternOf(Line.Seek line) {
+        return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+    }
+}

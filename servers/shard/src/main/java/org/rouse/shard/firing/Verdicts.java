@@ -1,0 +1,246 @@
+package org.rouse.shard.firing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.shard.firing.Takeovers.Takeover;
+import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.Track.Step;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Mark;
+
+/**
+ * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
+ * the unheard lines showed, and is surely false on both sides. Until then those lines are asked. If they do not answer, it may have been missed.
+ */
+final class Verdicts {
+    private final Tenure tenure;
+    private final Trigger trigger;
+    private final FailureLog failures;
+    private final MatchHistory history;
+    private final Timeline timeline;
+    private final Takeovers takeovers;
+    private final Inquiries inquiries;
+    private final Rule rule;
+    private final long dwellUs;
+
+    /** By the date, when the match at the horizon began, if its timer ran through a time that no coordinator counted. */
+    private final @Nullable Long crossedWallUs;
+
+    /** Whether the rule's earlier text owed the match at the horizon a firing, however short it turns out. */
+    private boolean inheritsDebt;
+
+    private boolean isFinal;
+
+    Verdicts(Trigger trigger, MatchHistory history, Takeovers takeovers, Inquiries inquiries) {
+        this.trigger = trigger;
+        this.history = history;
+        this.takeovers = takeovers;
+        this.inquiries = inquiries;
+        tenure = trigger.tenure;
+        failures = trigger.firings.failures;
+        rule = trigger.rule;
+        dwellUs = trigger.dwellUs();
+        timeline = history.timeline;
+        Mark mark = tenure.state().mark(trigger.id);
+        crossedWallUs = mark != null && mark.getCrossedOutage() ? Long.valueOf(mark.getBeganWallUs()) : null;
+    }
+
+    void inheritDebt() {
+        inheritsDebt = true;
+    }
+
+    /** Judges what can be judged. It gives the time from which the steps are still needed. */
+    long judge() {
+        long neededUs = Long.MAX_VALUE;
+        for (Match match : timeline.matches()) {
+            if (!match.isOpen() && !history.isSettled(match) && wasDue(match) && !judge(match)) {
+                neededUs = Math.min(neededUs, match.beginUs() - 1);
+            }
+            tellOfRepeats(match);
+        }
+        for (Takeover takeover : takeovers.open()) {
+            if (!judge(takeover)) {
+                neededUs = Math.min(neededUs, takeover.atUs() - 1);
+            }
+        }
+        inheritsDebt &= !timeline.matches().isEmpty() && timeline.isHead(timeline.matches().get(0)) && !history.isSettled(timeline.matches().get(0));
+        return neededUs;
+    }
+
+    /** The rule is about to go, so nothing can be waited for. */
+    void judgeAll() {
+        isFinal = true;
+        judge();
+    }
+
+    /** A step has just come that is older than what is known of the other lines. Its line may have made a match then. */
+    void judgeForgotten(long stepUs) {
+        for (Track track : timeline.tracks.size() > 1 ? timeline.tracks : List.<Track>of()) {
+            int count = track.steps().size();
+            if (count < 3 || track.last().atUs() != stepUs || track.mayHold(track.last())) {
+                continue;
+            }
+            long fromUs = track.steps().get(count - 2).atUs();
+            Predicate<Track> isForgotten =
+                    other -> !other.bag().equals(track.bag()) && other.isForgottenAt(fromUs + timeline.blurUs(fromUs));
+            if (stepUs - fromUs >= dwellUs
+                    && track.mayHold(track.steps().get(count - 2))
+                    && timeline.tracks.stream().anyMatch(isForgotten)
+                    && timeline.matches().stream().noneMatch(match -> match.beginUs() < stepUs && match.endUs() > fromUs)
+                    && timeline.truth.mayHold(fromUs, isForgotten)) {
+                failures.mayHaveMissed(
+                        rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+            }
+        }
+    }
+
+    private boolean wasDue(Match match) {
+        if (timeline.isHead(match) && (inheritsDebt || crossedWallUs != null)) {
+            return true;
+        }
+        if (dwellUs > 0) {
+            return match.endUs() - timeline.beganUs(match) >= dwellUs;
+        }
+        return !stillWaits(match)
+                && (history.wasOwed(match)
+                        || match.endUs() - match.beginUs() >= timeline.blurUs(match.beginUs())
+                        || !timeline.isBlurred(match.beginUs(), match.endUs()));
+    }
+
+    /** Whether its event may still be served: it is that of the match that stands, or has only given way to an older one. */
+    private boolean stillWaits(Match match) {
+        Match current = timeline.current();
+        return !match.events().isEmpty()
+                && ((current != null && current.events().equals(match.events()))
+                        || (timeline.matchAt(match.endUs()) != null && trigger.allShown(match.events())));
+    }
+
+    /** False while it waits. */
+    private boolean judge(Match match) {
+        boolean needsRecord = !history.wasAttempted(match);
+        if (needsRecord || failures.callsAPerson(rule)) {
+            boolean isSure = isSure(match);
+            List<String> unheard = isSure ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
+            if (!unheard.isEmpty() && !isFinal && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
+                return false;
+            }
+            if (!unheard.isEmpty()) {
+                failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
+            } else if (!isSure) {
+                List<String> unknown = bagsOf(track -> timeline.truth.times(match.beginUs(), match.endUs()).stream()
+                        .anyMatch(atUs -> isUnknown(track, match, atUs)));
+                failures.mayHaveMissed(
+                        rule, "nothing shows how " + String.join(", ", unknown) + " stood for some of its time", unknown, needsRecord);
+            } else if (isShortByTheDate(match)) {
+                failures.mayHaveMissed(
+                        rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
+            } else {
+                String why = trigger.allShown(match.events()) ? "its match ended" : "its event expired or was taken";
+                failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
+            }
+        }
+        history.settle(match.beginUs());
+        return true;
+    }
+
+    private boolean isSure(Match match) {
+        if (timeline.tracks.isEmpty()) {
+            return true;
+        }
+        return isSurelyBounded(match, match.beginUs() - 1) && isSurelyBounded(match, match.endUs()) && surelyLasted(match);
+    }
+
+    /** Whether no late step can join the match to another at this time, which is just outside it. */
+    private boolean isSurelyBounded(Match match, long atUs) {
+        return atUs < timeline.horizonUs()
+                || !match.events().isEmpty()
+                || timeline.tracks.stream().noneMatch(track -> track.isUnheardAt(atUs))
+                || !timeline.truth.mayHold(atUs, track -> track.isUnheardAt(atUs));
+    }
+
+    private boolean surelyLasted(Match match) {
+        boolean anyLengthWillDo = timeline.isHead(match) && (inheritsDebt || crossedWallUs != null);
+        NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
+        Long sinceUs = null;
+        for (long atUs : times) {
+            long untilUs = Objects.requireNonNullElse(times.higher(atUs), match.endUs());
+            if (!timeline.truth.holds(atUs, track -> track.isUnheardAt(untilUs - 1) || isUnknown(track, match, atUs))) {
+                sinceUs = null;
+                continue;
+            }
+            sinceUs = sinceUs != null ? sinceUs : atUs == match.beginUs() ? timeline.beganUs(match) : atUs;
+            if (dwellUs == 0 || anyLengthWillDo || untilUs - sinceUs >= dwellUs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether no answer can tell any more what the line showed at this time of a match. */
+    private boolean isUnknown(Track track, Match match, long atUs) {
+        Step step = track.at(atUs);
+        boolean isAlone = timeline.tracks.stream().allMatch(other -> other.bag().equals(track.bag()));
+        long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
+        return step.isUnobserved()
+                || (!isAlone && (step.isGuess() || (!track.stepsAt(match.endUs()) && track.isForgottenAt(fromUs))));
+    }
+
+    private boolean isShortByTheDate(Match match) {
+        return crossedWallUs != null
+                && timeline.isHead(match)
+                && match.endUs() - timeline.beganUs(match) < dwellUs
+                && tenure.wallUs(match.endUs()) - crossedWallUs < dwellUs;
+    }
+
+    /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it waits. */
+    private boolean judge(Takeover takeover) {
+        Match match = requireNonNull(timeline.matchAt(takeover.atUs()));
+        if (takeover.resumes()
+                || history.settledWithin(match.beginUs(), takeover.atUs()) == null
+                || history.settledWithin(takeover.atUs(), takeover.untilUs()) != null) {
+            return true;
+        }
+        if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
+            return false;
+        }
+        boolean mayYetFire = takeover.lasts() && (rule.priority() == Priority.SAFETY || history.commitIn(match) == null);
+        if (!mayYetFire && Math.min(takeover.untilUs(), tenure.steadyUs()) - takeover.atUs() >= dwellUs) {
+            failures.mayHaveMissed(
+                    rule,
+                    "another device came to fit, and " + FailureLog.wentUnheard(takeover.unheard()),
+                    takeover.unheard(),
+                    true);
+            history.settle(takeover.atUs());
+        }
+        return true;
+    }
+
+    private void tellOfRepeats(Match match) {
+        NavigableSet<Long> firsts = history.firstsIn(match);
+        if (firsts.size() > 1
+                && takeovers.open().stream().noneMatch(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())) {
+            failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
+            firsts.headSet(firsts.last()).clear();
+            history.touch();
+        }
+    }
+
+    private String enderOf(Match match) {
+        return timeline.tracks.stream()
+                .filter(track -> track.stepsAt(match.endUs()))
+                .map(Track::bag)
+                .findFirst()
+                .orElse(trigger.changed);
+    }
+
+    private List<String> bagsOf(Predicate<Track> lines) {
+        return timeline.tracks.stream().filter(lines).map(Track::bag).distinct().sorted().toList();
+    }
+}

@@ -1,0 +1,174 @@
+package org.rouse.shard.firing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Sample;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Watermark;
+import org.rouse.shard.state.HealthFacts;
+import org.rouse.tuples.Value;
+
+/**
+ * How far each bag has been heard: no change to it can still come that is older than its watermark.
+ *
+ * <p>A device numbers its samples, and puts the oldest that are not logged on each frame that it sends. So a sample is a watermark at its own
+ * time, and any other word is one at the present, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
+ */
+public final class Watermarks {
+    /** A gateway answers a probe by itself for a second after it has heard the device. */
+    private static final long BACKLOG_ENDS_US = 1_200_000;
+
+    private static final long ASK_AGAIN_US = 1_500_000;
+
+    /** A follower asks another building for its changes four times a second. */
+    private static final long FEED_LOST_US = 2_000_000;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Map<String, Hearing> hearings = new HashMap<>();
+    private final Map<String, Long> fedUs = new HashMap<>();
+    private final Set<String> askedAbroad = new TreeSet<>();
+
+    private static final class Hearing {
+        long untilUs = Track.EVER_US;
+        long backlogUs = Track.EVER_US;
+        long beforeGapUs = Track.EVER_US;
+        long askedUs = Track.EVER_US;
+    }
+
+    public Watermarks(Tenure tenure, Cells cells) {
+        this.tenure = tenure;
+        this.cells = cells;
+    }
+
+    /** A name may have passed to another device. */
+    void followPlan() {
+        hearings.clear();
+        askedAbroad.clear();
+    }
+
+    /** Whether the line reads what a device senses, or a bag of another building. */
+    boolean mayComeLate(Line.Seek line) {
+        DeviceSpec device = tenure.plan().devices().get(line.bag());
+        return device == null
+                ? tenure.plan().imports(line.bag())
+                : device.getPointsList().stream()
+                        .anyMatch(point -> isSensed(point)
+                                && line.fields().get(0).condition().accepts(Value.of(point.getName())));
+    }
+
+    long of(String bag) {
+        Hearing hearing = hearings.get(bag);
+        long untilUs = hearing == null ? Track.EVER_US : hearing.untilUs;
+        return tenure.plan().devices().containsKey(bag)
+                ? Math.max(untilUs, tenure.state().device(bag).sampledUs())
+                : untilUs;
+    }
+
+    /** The watermark that the bag had before the gap that its newest sample tells of. */
+    long beforeGap(String bag) {
+        Hearing hearing = hearings.get(bag);
+        return hearing == null ? Track.EVER_US : hearing.beforeGapUs;
+    }
+
+    /** Call it before the item is taken into the log. */
+    void hearing(DeviceSpec device, GatewayItem item) {
+        if (item.hasSample()) {
+            Sample sample = item.getSample();
+            Hearing hearing = hearing(device.getName());
+            boolean followsGap = sample.getKind() == Sample.Kind.BOOT
+                    || sample.getKind() == Sample.Kind.OVERFLOW
+                    || sample.getFollowsGap();
+            hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
+            if (sample.hasAfterPreviousMs()
+                    || sample.getAgeMs() > Timeline.BLUR_US / 1000
+                    || sample.getNumber() > tenure.state().device(device.getName()).loggedSample() + 1) {
+                hearing.backlogUs = tenure.steadyUs();
+                hearing.untilUs = Track.EVER_US;
+            }
+        } else if (item.hasVote() || item.hasOffer() || item.hasApplied() || item.hasReachableMs()) {
+            Hearing hearing = hearing(device.getName());
+            if (tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
+                hearing.untilUs = tenure.steadyUs();
+            }
+        }
+    }
+
+    /** Whether anything is known to be wrong with the way to the bag. */
+    boolean isOutOfTouch(String bag) {
+        DeviceSpec device = tenure.plan().devices().get(bag);
+        return device == null
+                ? tenure.steadyUs() - fedUs.getOrDefault(Names.building(bag), Track.EVER_US) > FEED_LOST_US
+                : !cells.reaches(device) || wasLostBy(bag, Long.MAX_VALUE);
+    }
+
+    /** Whether the device's health has said since that time that it cannot be heard. */
+    boolean wasLostBy(String bag, long atUs) {
+        Fitness fitness = HealthFacts.shown(tenure.state(), bag);
+        return tenure.plan().devices().containsKey(bag)
+                && (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE)
+                && tenure.state().device(bag).diagnosedUs() <= atUs;
+    }
+
+    /** Seeks a word from the bag's device. Without {@code hurry} that waits for its window, which costs it little. */
+    void ask(String bag, boolean hurry) {
+        DeviceSpec device = tenure.plan().devices().get(bag);
+        if (device == null) {
+            askedAbroad.add(bag);
+            return;
+        }
+        Hearing hearing = hearing(bag);
+        if (!tenure.isPaused()
+                && cells.reaches(device)
+                && tenure.state().device(bag).incarnation() > 0
+                && tenure.steadyUs() - hearing.askedUs >= ASK_AGAIN_US
+                && tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
+            hearing.askedUs = tenure.steadyUs();
+            cells.send(device, Heartbeats.probe(device, hurry));
+        }
+    }
+
+    /** The bags of that building which rules have asked after since the last call. */
+    List<String> takeAsked(String building) {
+        List<String> bags = askedAbroad.stream().filter(bag -> Names.building(bag).equals(building)).toList();
+        bags.forEach(askedAbroad::remove);
+        return bags;
+    }
+
+    /** Answers another building's question about one of this shard's bags, and seeks its device for the next answer. */
+    Watermark tell(String bag) {
+        DeviceSpec device = tenure.plan().devices().get(bag);
+        Watermark.Builder answer = Watermark.newBuilder().setBag(bag);
+        if (device != null && device.getPointsList().stream().anyMatch(Watermarks::isSensed)) {
+            answer.setAgeUs(Math.max(0, tenure.steadyUs() - of(bag)));
+            if (answer.getAgeUs() > ASK_AGAIN_US / 3) {
+                ask(bag, true);
+            }
+        }
+        return answer.build();
+    }
+
+    /** The log has all the changes that the building had made when it gave these answers. */
+    void fed(String building, List<Watermark> answers) {
+        fedUs.put(building, tenure.steadyUs());
+        answers.forEach(answer -> hearing(answer.getBag()).untilUs = tenure.steadyUs() - answer.getAgeUs());
+    }
+
+    private Hearing hearing(String bag) {
+        return hearings.computeIfAbsent(bag, any -> new Hearing());
+    }
+
+    private static boolean isSensed(PointSpec point) {
+        return point.getRole() == PointSpec.Role.SENSOR || point.getRole() == PointSpec.Role.EVENT;
+    }
+}
