@@ -48,6 +48,11 @@ public final class SoakCommand implements Callable<Integer> {
     @Option(names = "--wired", description = "Play plant rooms of Modbus drives instead, and judge their outputs.")
     private boolean wired;
 
+    @Option(
+            names = "--rooms",
+            description = "Play histories of one room under outages, which try when rules fire and what they record.")
+    private boolean rooms;
+
     @Mixin
     private Output output;
 
@@ -63,6 +68,12 @@ public final class SoakCommand implements Callable<Integer> {
         }
         if (wired && (rough || skipRough)) {
             throw Exit.badInput("--wired has no rough seeds; leave out --rough and --skip-rough");
+        }
+        if (rooms && wired) {
+            throw Exit.badInput("--rooms and --wired play different seeds; leave one out");
+        }
+        if (rooms && (rough || skipRough)) {
+            throw Exit.badInput("--rooms has no rough seeds; leave out --rough and --skip-rough");
         }
         if (out != null) {
             return playOne(out);
@@ -84,7 +95,7 @@ public final class SoakCommand implements Callable<Integer> {
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
-                                        + totals.failed().get(0) + (rough ? " --rough" : wired ? " --wired" : "")
+                                        + totals.failed().get(0) + (rough ? " --rough" : wired ? " --wired" : rooms ? " --rooms" : "")
                                         + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
@@ -99,6 +110,9 @@ public final class SoakCommand implements Callable<Integer> {
     }
 
     private Soak.Verdict play(long seed, @Nullable Path folder) {
+        if (rooms) {
+            return Soak.runRoom(seed, folder);
+        }
         return wired ? WiredSoak.run(seed, folder) : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
     }
 

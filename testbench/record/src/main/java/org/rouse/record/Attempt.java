@@ -96,6 +96,11 @@ public record Attempt(
         return outcome == Outcome.COMMITTED;
     }
 
+    /** Whether it is the record of a match that ended untried. */
+    public boolean missed() {
+        return "missed".equals(reason);
+    }
+
     public Attempt timed(long begunUs, long decidedUs) {
         return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, doubt);
     }

@@ -228,7 +228,7 @@ class MatchesTest {
                 Story.PURGE.replace("when", "when for 60s").replace("do", "or a/lab/co2 (\"ppm\", < 100)\ndo"));
         slow.ppm(1000, 500);
         slow.purge(100_000, slow.ppm(80_000, 1500)).commit();
-        slow.breaks(Check.MATCH_TIMING, "none of its alternatives");
+        slow.breaks(Check.MATCH_TIMING, "in the room for only 20000 ms");
     }
 
     @Test

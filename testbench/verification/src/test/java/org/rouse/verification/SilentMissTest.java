@@ -16,7 +16,8 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 class SilentMissTest {
-    private static final String CALL = "rule call; when; get a/door/reader (\"badge\", > 0); do; alarm \"call\"; end";
+    private static final String CALL =
+            "rule call; when; get a/door/reader (\"badge\", > 0); do; put a/lab/fan (\"speed\", 1); end";
     private static final String HOOD = "a/lab/hood";
     private static final Map<String, String> HOODED = Map.of(
             SiteFiles.DEVICES,

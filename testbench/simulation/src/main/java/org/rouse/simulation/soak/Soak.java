@@ -14,6 +14,7 @@ import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.Simulation;
+import org.rouse.simulation.rooms.RoomTrial;
 import org.rouse.verification.Verifier;
 import org.rouse.verification.history.History;
 import org.rouse.verification.report.Report;
@@ -63,6 +64,20 @@ public final class Soak {
             RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
             failures.addAll(trial.doubts(new History(scenario, record)));
             failures.replaceAll(failure -> failure + "\n    in " + trial);
+            return verdict(seed, failures, record);
+        });
+    }
+
+    /** The same for the seed's {@link RoomTrial}. Its first failure ends with the room's story. */
+    public static Verdict runRoom(long seed, @Nullable Path out) {
+        return caught(seed, () -> {
+            RoomTrial trial = new RoomTrial(seed);
+            List<String> failures = new ArrayList<>();
+            RunRecord record = play(trial.scenario(), trial::play, out, failures);
+            failures.addAll(trial.doubts(new History(trial.scenario(), record)));
+            if (!failures.isEmpty()) {
+                failures.set(0, failures.get(0).lines().findFirst().orElse("") + "\n    " + trial.tell(record));
+            }
             return verdict(seed, failures, record);
         });
     }

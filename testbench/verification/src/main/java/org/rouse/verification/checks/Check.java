@@ -23,6 +23,8 @@ public enum Check {
     MATCH_TIMING(MatchTiming::check),
     NO_MATCH_FORGOTTEN(NoMatchForgotten::check),
     NO_SILENT_MISS(NoSilentMiss::check),
+    NO_FALSE_MISS(NoFalseMiss::check),
+    HONEST_DOUBT(HonestDoubt::check),
     ONE_RESULT(OneResult::check),
     REPLICAS_AGREE(OneResult::replicasAgree),
     LOCK_BOUND(TimeBounds::locks),

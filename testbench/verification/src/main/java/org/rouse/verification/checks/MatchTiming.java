@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
@@ -21,18 +22,26 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Room;
+import org.rouse.verification.room.Stretch;
 
 /** A rule takes events in the order they came, and {@code when for} and {@code at most every} wait their time. */
 final class MatchTiming {
     private MatchTiming() {}
 
     static void check(History history, Findings findings) {
+        Room room = new Room(history);
         for (Rule rule : history.scenario().site().rules()) {
             if (rule.when().size() == 1 && Binding.consumes(rule)) {
                 eventsInOrder(history, rule, findings);
             }
             if (!rule.dwell().isZero()) {
                 history.firings(rule).forEach(commit -> waited(history, rule, commit, findings));
+                Matches matches = room.matchesOf(rule, Set.of());
+                if (matches != null) {
+                    lastedInTheRoom(history, rule, matches, findings);
+                }
             }
             if (!rule.rest().isZero()) {
                 rested(history, rule, findings);
@@ -90,9 +99,10 @@ final class MatchTiming {
         for (int index = 0; index < groups.size(); index++) {
             RecordedOp op = binding.ops().get(index);
             List<Line> group = groups.get(index);
-            if (op != null && group.size() > 1) {
-                carried(history, rule, commit, group, latestStartUs, findings);
-            } else if (op != null && op.verb() == RecordedOp.Verb.NONE && group.get(0) instanceof Line.Seek none) {
+            if (group.size() > 1) {
+                continue;
+            }
+            if (op != null && op.verb() == RecordedOp.Verb.NONE && group.get(0) instanceof Line.Seek none) {
                 observed(history, rule, commit, op, senses(history, none), latestStartUs, findings);
             } else if (op != null && group.get(0) instanceof Line.Seek line) {
                 observed(history, rule, commit, op, senses(history, line), latestStartUs, findings);
@@ -106,26 +116,24 @@ final class MatchTiming {
         }
     }
 
-    /** Alternatives can take turns to keep a match going, but one of them must have fitted when its time began. */
-    private static void carried(
-            History history, Rule rule, Commit commit, List<Line> group, long latestStartUs, Findings findings) {
-        for (Line line : group) {
-            DeviceHistory device = history.device(line.bag());
-            if (device == null
-                    || device.interrupted()
-                    || !(line instanceof Line.Seek seek)
-                    || !(seek.fields().get(0).condition().only() instanceof Value.Text point)
-                    || device.role(Tuple.of(point)) != Point.Role.SENSOR) {
-                return;
-            }
-            Pattern pattern = Binding.pattern(seek, Map.of());
-            if (device.publishes(point.text()).stream()
-                    .anyMatch(reading -> history.takenUs(reading) <= latestStartUs
-                            && pattern.fits(requireNonNull(reading.tuple())))) {
-                return;
+    /** The room's truth, in which alternatives can take turns to keep a match going. */
+    private static void lastedInTheRoom(History history, Rule rule, Matches matches, Findings findings) {
+        long dwellUs = Times.micros(rule.dwell());
+        List<Stretch> stretches = matches.real(null).possible();
+        for (Commit commit : history.firings(rule)) {
+            long votedUs = Witness.of(history, rule, commit).votedUs() - history.slackUs();
+            int begun = Times.countUpTo(stretches, Stretch::earliestBeginUs, votedUs);
+            Stretch real = begun == 0 ? null : stretches.get(begun - 1);
+            if (real != null
+                    && real.begin().atUs() <= votedUs
+                    && real.earliestBeginUs() > commit.decidedUs() - dwellUs + dwellUs / 50 + Times.SECOND_US / 2) {
+                String lasted = Times.text(commit.decidedUs() - real.begin().atUs());
+                findings.add(
+                        rule.name() + " fired when its lines had held in the room for only " + lasted,
+                        real.begin().line(),
+                        commit.attempt());
             }
         }
-        findings.add(rule.name() + " fired when none of its alternatives had fitted for long enough", commit.attempt());
     }
 
     /** Whether the line names a sensor or an event. */

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.site.Point;
@@ -22,13 +24,18 @@ import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
-import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Room;
+import org.rouse.verification.room.Timeline;
+import org.rouse.verification.room.Truth;
 
 /**
- * Between two commits of a rule, something happened that can have ended the first one's match or changed a value that
- * {@code do} uses. A shard hears of different bags in an order of its own, so each line is judged alone and any doubt
- * counts as an end. A rule with a {@code get} in {@code when} is covered by {@link TakenTwice}.
+ * Between two commits of a rule its match ended, or a value that {@code do} uses changed, or the second says that it may be a repeat.
+ *
+ * <p>The room decides wherever it knows the rule's lines. Any rule is also judged by what its first commit read: if nothing touched that,
+ * the shard saw no end, and only a {@code safety} rule may fire on a doubt. A rule with a {@code get} in {@code when} is covered by
+ * {@link TakenTwice}.
  */
 final class OnceAMatch {
     private static final long MINUTE_US = 60 * Times.SECOND_US;
@@ -54,16 +61,44 @@ final class OnceAMatch {
     }
 
     static void check(History history, Findings findings) {
+        Room room = new Room(history);
         for (Rule rule : history.scenario().site().rules()) {
             List<Commit> firings = Binding.consumes(rule) ? List.of() : history.firings(rule);
+            Matches matches = firings.size() < 2 ? null : room.matchesOf(rule, Binding.signature(rule));
+            Timeline real = matches == null ? null : matches.real(null);
             for (int next = 1; next < firings.size(); next++) {
                 Commit first = firings.get(next - 1);
                 Commit second = firings.get(next);
-                if (!new OnceAMatch(history, rule, first, second).mayBeTwoMatches()) {
+                if (new OnceAMatch(history, rule, first, second).isRepeat(rule, real)) {
                     findings.add(rule.name() + " committed twice for one match", first.attempt(), second.attempt());
                 }
             }
         }
+    }
+
+    /** An edited rule is a new one, and fires for a match that lasts. */
+    private boolean isRepeat(Rule whole, @Nullable Timeline real) {
+        if (history.outages().on(whole, "edit").touches(first.begunUs(), untilUs)) {
+            return false;
+        }
+        if (second.attempt().doubt().mayBeRepeat()) {
+            return rule.priority() != Priority.SAFETY && !mayBeTwoMatches();
+        }
+        return !mayBeTwoMatches() || (real != null && heldThroughout(whole, real));
+    }
+
+    /** Where several tuples of a store bag fit, a shard may go from one to another and back. */
+    private boolean heldThroughout(Rule whole, Timeline real) {
+        Set<String> signature = Binding.signature(rule);
+        Map<String, Value> values = before.valuesOf(signature);
+        boolean onlySensors =
+                whole.when().stream().allMatch(line -> line.bag() == null || history.device(line.bag()) != null);
+        return before.flaw() == null
+                && values.equals(after.valuesOf(signature))
+                && real.during(Witness.of(history, whole, first).fromUs(), untilUs).stream()
+                        .allMatch(moment -> moment.truth() == Truth.TRUE
+                                && moment.values().contains(values)
+                                && (onlySensors || moment.values().size() == 1));
     }
 
     private boolean mayBeTwoMatches() {
@@ -80,45 +115,11 @@ final class OnceAMatch {
                 !signature.isEmpty() && !Binding.sharedVariables(rule.when()).isEmpty();
         Map<String, Value> pinned = before.valuesOf(Binding.sharedVariables(rule.lines()));
         for (int index = 0; index < rule.when().size(); index++) {
-            if (rule.when().get(index) instanceof Line.Seek line
-                    && mayHaveEnded(index, line, pinned, joins)
-                    && !anotherStoodIn(groups.get(index), line, pinned)) {
+            if (rule.when().get(index) instanceof Line.Seek line && mayHaveEnded(index, line, pinned, joins)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Whether the shard must have known, at every moment between the commits, of a sensor that met an alternative. */
-    private boolean anotherStoodIn(List<Line> group, Line.Seek read, Map<String, Value> pinned) {
-        if (group.size() == 1 || !RuleWatch.hearsPromptly(history)) {
-            return false;
-        }
-        long leftUs = Math.max(first.decidedUs(), firstMisfitUs(read, pinned, first.begunUs()));
-        return group.stream()
-                .anyMatch(other ->
-                        firstMisfitUs((Line.Seek) other, pinned, leftUs - RuleWatch.HEARD_WITHIN_US) > untilUs);
-    }
-
-    /** From when on a line may be unmet. It is that very time unless the line names a sensor that met it then. */
-    private long firstMisfitUs(Line.Seek line, Map<String, Value> pinned, long fromUs) {
-        DeviceHistory device = history.device(line.bag());
-        Pattern pattern = Binding.pattern(line, pinned);
-        for (Point point : device == null ? List.<Point>of() : device.spec().points()) {
-            List<DeviceLine> publishes = requireNonNull(device).publishes(point.name());
-            int shown = DeviceHistory.countUpTo(publishes, fromUs) - 1;
-            if (point.role() == Point.Role.SENSOR
-                    && shown >= 0
-                    && pattern.fits(requireNonNull(publishes.get(shown).tuple()))) {
-                return Stream.concat(publishes.stream(), device.samples(point.name()).stream())
-                        .filter(seen -> seen.atUs() >= history.takenUs(publishes.get(shown))
-                                && (device.isBroken(seen) || !pattern.fits(requireNonNull(seen.tuple()))))
-                        .mapToLong(DeviceLine::atUs)
-                        .min()
-                        .orElse(Spans.FOREVER_US);
-            }
-        }
-        return fromUs;
     }
 
     private boolean mayHaveEnded(int index, Line.Seek line, Map<String, Value> pinned, boolean joins) {

@@ -75,7 +75,10 @@ final class RuleWatch {
         this.groups = Alternatives.groups(rule.when());
         this.hearsPromptly = hearsPromptly(history);
         List<DeviceHistory> devices = history.devicesOf(rule.lines());
-        this.obstacles = history.outages().preventing(devices);
+        this.obstacles = history.outages()
+                .preventing(devices)
+                .union(history.outages().on(rule, "disable"))
+                .union(history.outages().on(rule, "edit"));
         Set<String> shared = Binding.sharedVariables(rule.lines());
         for (List<Line> group : groups) {
             if (group.size() == 1 && group.get(0) instanceof Line.Seek seek) {

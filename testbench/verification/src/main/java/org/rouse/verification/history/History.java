@@ -47,6 +47,7 @@ public final class History {
     private final Map<CommittedPart, TimedStage> stagesByPart = new HashMap<>();
     private final Map<String, Attempt> attempts = new HashMap<>();
     private final Map<String, List<Commit>> firings = new HashMap<>();
+    private final Map<String, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
     private final Map<String, DeviceHistory> devices = new LinkedHashMap<>();
     private final Map<String, BagHistory> bags = new LinkedHashMap<>();
@@ -69,8 +70,14 @@ public final class History {
         }
         Map<String, String> homes = new HashMap<>();
         for (Attempt attempt : record.transactions()) {
-            if (attempts.putIfAbsent(attempt.txn(), attempt) == null && attempt.committed()) {
+            if (attempts.putIfAbsent(attempt.txn(), attempt) != null) {
+                continue;
+            }
+            if (attempt.committed()) {
                 add(new Commit(attempt, commits.size(), homes.computeIfAbsent(attempt.home(), home -> home)));
+            } else if (attempt.rule() != null) {
+                failures.computeIfAbsent(attempt.rule(), name -> new ArrayList<>())
+                        .add(attempt);
             }
         }
         linkFollowUps();
@@ -138,6 +145,11 @@ public final class History {
 
     public List<Commit> firings(Rule rule) {
         return firings.getOrDefault(rule.name(), List.of());
+    }
+
+    /** The rule's attempts that did not commit, in the order of their decisions. */
+    public List<Attempt> failures(Rule rule) {
+        return failures.getOrDefault(rule.name(), List.of());
     }
 
     public @Nullable Attempt attempt(@Nullable String txn) {

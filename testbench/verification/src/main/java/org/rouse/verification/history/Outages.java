@@ -7,9 +7,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
+import org.rouse.rules.Rule;
 import org.rouse.scenario.Scenario;
 import org.rouse.site.SiteGateway;
 
@@ -26,12 +29,11 @@ public final class Outages {
     private final Map<Struck, List<Spans.Span>> faults = new HashMap<>();
     private final Map<String, Spans> cells = new HashMap<>();
     private final Map<String, Spans> devices = new ConcurrentHashMap<>();
+    private final Spans pauses;
     private final Spans shards;
 
     Outages(Scenario scenario, List<FaultLine> lines) {
         this.scenario = scenario;
-        this.shards = Majority.lacking(
-                lines, scenario.settings().coordinators(), scenario.settings().replicas());
         Map<Struck, Deque<Long>> open = new HashMap<>();
         for (FaultLine line : lines) {
             Struck struck = new Struck(line.target(), line.name(), line.action());
@@ -43,6 +45,12 @@ public final class Outages {
             }
         }
         open.forEach((struck, sinceUs) -> sinceUs.forEach(fromUs -> note(struck, fromUs, Spans.FOREVER_US)));
+        this.pauses = disturbing(FaultLine.Target.BUILDING);
+        this.shards = Majority.lacking(
+                        lines,
+                        scenario.settings().coordinators(),
+                        scenario.settings().replicas())
+                .union(pauses);
         for (SiteGateway gateway : scenario.site().gateways()) {
             Spans unserved =
                     absent(gateway.name()).intersection(gateway.backup() == null ? ALWAYS : absent(gateway.backup()));
@@ -51,7 +59,27 @@ public final class Outages {
         }
     }
 
-    /** When some shard may have had no majority. */
+    /** When some building was paused, or had only just resumed. */
+    public Spans ofPauses() {
+        return pauses;
+    }
+
+    /** When the device's own gateway or its backup was away, even if the other served. */
+    public Spans ofGateways(DeviceHistory device) {
+        return scenario.site().gateways().stream()
+                .filter(gateway -> gateway.name().equals(device.spec().cell()))
+                .flatMap(gateway -> Stream.of(gateway.name(), gateway.backup()))
+                .filter(Objects::nonNull)
+                .map(this::absent)
+                .reduce(Spans.NONE, Spans::union);
+    }
+
+    /** When an operator's action of this kind was in force on the rule. */
+    public Spans on(Rule rule, String action) {
+        return struck(FaultLine.Target.RULE, rule.name(), action);
+    }
+
+    /** When some shard may have had no majority, or was paused. */
     public Spans ofShards() {
         return shards;
     }
@@ -109,8 +137,8 @@ public final class Outages {
         return spans.isEmpty() ? Spans.NONE : new Spans(spans);
     }
 
-    // Power can also be cut by a hook inside a flash write, which no fault line tells of.
-    private static Spans unpowered(DeviceHistory device) {
+    /** When the device had no power. A hook inside a flash write can cut it too, which no fault line tells of. */
+    public Spans unpowered(DeviceHistory device) {
         List<Spans.Span> spans = new ArrayList<>();
         long offSinceUs = Spans.FOREVER_US;
         for (DeviceLine line : device.interrupted() ? device.lines() : List.<DeviceLine>of()) {

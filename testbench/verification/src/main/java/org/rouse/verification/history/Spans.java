@@ -11,7 +11,8 @@ public final class Spans {
     public static final long FOREVER_US = Long.MAX_VALUE / 4;
     static final Spans NONE = new Spans(List.of());
 
-    record Span(long fromUs, long toUs) {}
+    /** One stretch, with both ends. */
+    public record Span(long fromUs, long toUs) {}
 
     private final List<Span> spans = new ArrayList<>();
 
@@ -33,6 +34,18 @@ public final class Spans {
             return spans.isEmpty() ? other : this;
         }
         return new Spans(Stream.concat(spans.stream(), other.spans.stream()).toList());
+    }
+
+    /** In order, and apart from each other. */
+    public List<Span> spans() {
+        return List.copyOf(spans);
+    }
+
+    /** This set with each stretch lasting so much longer. */
+    public Spans lengthened(long byUs) {
+        return new Spans(spans.stream()
+                .map(span -> new Span(span.fromUs(), span.toUs() + byUs))
+                .toList());
     }
 
     public boolean touches(long fromUs, long toUs) {

@@ -51,7 +51,9 @@ final class NodeFaults {
 
     static void write(History history, ArrayNode json) {
         List<FaultLine> faults = history.record().faults().stream()
-                .filter(fault -> !fault.healed() && fault.target() != FaultLine.Target.DEVICE)
+                .filter(fault -> !fault.healed()
+                        && (fault.target() == FaultLine.Target.COORDINATOR
+                                || fault.target() == FaultLine.Target.GATEWAY))
                 .limit(MOST_FAULTS)
                 .toList();
         if (faults.isEmpty()) {

@@ -1,0 +1,157 @@
+package org.rouse.verification.checks;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
+import org.rouse.record.FaultLine;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.DeviceHistory;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Room;
+import org.rouse.verification.room.Stretch;
+import org.rouse.verification.room.Timeline;
+import org.rouse.verification.room.Truth;
+
+/**
+ * A shard says "may be a repeat" or "may have missed" only where somebody really was unheard, and names the right bags. It says
+ * {@code repeat} outright only of a match that did commit twice.
+ */
+final class HonestDoubt {
+    /** A record comes so long after its cause at most: the device is heard again, and the others are asked. */
+    private static final long RECORDED_WITHIN_US = 45 * Times.SECOND_US;
+
+    private final History history;
+    private final Findings findings;
+    private final Room room;
+    private final Spans nodeFaults;
+
+    private HonestDoubt(History history, Findings findings) {
+        this.history = history;
+        this.findings = findings;
+        room = new Room(history);
+        nodeFaults = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));
+    }
+
+    static void check(History history, Findings findings) {
+        HonestDoubt check = new HonestDoubt(history, findings);
+        for (Attempt attempt : history.record().transactions()) {
+            Rule rule = history.rule(attempt.rule());
+            String flaw = rule == null || attempt.doubt().equals(Attempt.Doubt.NONE) ? null : check.flaw(rule, attempt);
+            if (flaw != null) {
+                findings.add(attempt.rule() + " " + flaw, attempt);
+            }
+        }
+        new KnownAlarms(history).ofKind("repeat").keySet().forEach(alarm -> check.judgeAlarm(alarm.subject()));
+    }
+
+    private @Nullable String flaw(Rule rule, Attempt attempt) {
+        Attempt.Doubt doubt = attempt.doubt();
+        if (doubt.mayBeRepeat() != attempt.committed() || doubt.mayHaveMissed() != attempt.missed()) {
+            return "states a doubt that does not go with its outcome";
+        }
+        Matches matches = room.matchesOf(rule, Set.of());
+        long untilUs = attempt.decidedUs() + history.slackUs();
+        long fromUs = attempt.committed() ? previousUs(rule, attempt) : causeUs(rule, matches, attempt);
+        if (fromUs == Spans.FOREVER_US) {
+            return "may be a repeat, and had never committed";
+        }
+        for (String bag : doubt.unheard()) {
+            if (rule.when().stream().map(Line::bag).noneMatch(bag::equals)) {
+                return "names " + bag + " as unheard, which its `when` does not read";
+            }
+            if (!wasUnheard(bag, fromUs, untilUs)) {
+                return "names " + bag + " as unheard, and nothing kept it from being heard";
+            }
+        }
+        if (matches == null) {
+            return null;
+        }
+        Timeline hopeful = matches.realWithout(doubt.unheard());
+        if (doubt.unheard().isEmpty()
+                && !nodeFaults.touches(fromUs, untilUs)
+                && hopeful.after(fromUs, untilUs).stream().noneMatch(moment -> moment.truth() == Truth.DOUBT)) {
+            return "is in doubt, and names nobody who was unheard";
+        }
+        long dwellUs = Times.micros(rule.dwell());
+        boolean possible = hopeful.possible().stream()
+                .anyMatch(stretch -> stretch.latestEndUs() >= 0
+                        && Math.min(stretch.latestEndUs(), untilUs) - stretch.earliestBeginUs()
+                                >= dwellUs - dwellUs / 50);
+        return possible || nodeFaults.touches(fromUs, untilUs)
+                ? null
+                : "may have missed a match, and the bags that were heard rule one out";
+    }
+
+    /** When the commit before this one saw its match, or {@link Spans#FOREVER_US} if this is the first. */
+    private long previousUs(Rule rule, Attempt attempt) {
+        Commit previous = null;
+        for (Commit commit : history.firings(rule)) {
+            if (commit.attempt().equals(attempt)) {
+                break;
+            }
+            previous = commit;
+        }
+        return previous == null
+                ? Spans.FOREVER_US
+                : Witness.of(history, rule, previous).votedUs();
+    }
+
+    /** The earliest time from which a silence can have led to this record. A stretch may be recorded only at its end. */
+    private static long causeUs(Rule rule, @Nullable Matches matches, Attempt attempt) {
+        long recentUs = attempt.decidedUs() - RECORDED_WITHIN_US - Times.micros(rule.dwell());
+        if (matches == null) {
+            return -Spans.FOREVER_US;
+        }
+        return matches.witnessed(null).possible().stream()
+                .filter(stretch -> stretch.latestEndUs() >= recentUs)
+                .mapToLong(Stretch::earliestBeginUs)
+                .reduce(recentUs, Math::min);
+    }
+
+    /** A path that loses frames, or a device that cannot be woken, can keep a shard waiting at any time. */
+    private boolean wasUnheard(String bag, long fromUs, long untilUs) {
+        long sinceUs = fromUs - RuleWatch.HEARD_WITHIN_US;
+        DeviceHistory device = history.device(bag);
+        if (device == null) {
+            return nodeFaults.touches(sinceUs, untilUs)
+                    || Names.isBuiltIn(bag)
+                    || history.scenario().settings().wire().loss() > 0;
+        }
+        return history.scenario().link(bag).loss() > 0
+                || !device.spec().onDemand()
+                || history.record().run().protocol().equals("textbook")
+                || history.outages()
+                        .preventing(List.of(device))
+                        .union(history.outages().on(device, "mismatch"))
+                        .union(history.outages().ofGateways(device))
+                        .union(nodeFaults)
+                        .touches(sinceUs, untilUs);
+    }
+
+    private void judgeAlarm(String name) {
+        Rule rule = history.rule(name);
+        Matches matches = rule == null ? null : room.matchesOf(rule, Set.of());
+        if (rule == null || matches == null) {
+            return;
+        }
+        Timeline real = matches.real(null);
+        List<Commit> commits = history.firings(rule);
+        for (int next = 1; next < commits.size(); next++) {
+            long fromUs = commits.get(next - 1).decidedUs();
+            long untilUs = Witness.of(history, rule, commits.get(next)).votedUs();
+            if (real.after(fromUs, untilUs).stream().noneMatch(moment -> moment.truth() == Truth.FALSE)) {
+                return;
+            }
+        }
+        findings.add(
+                name + " has a `repeat` alarm, and each of its commits had a match of its own",
+                commits.stream().map(Commit::attempt).toList());
+    }
+}

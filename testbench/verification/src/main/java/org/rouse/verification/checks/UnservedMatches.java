@@ -1,0 +1,209 @@
+package org.rouse.verification.checks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.DeviceLine;
+import org.rouse.record.FaultLine;
+import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.site.Point;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.DeviceHistory;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Moment;
+import org.rouse.verification.room.Room;
+import org.rouse.verification.room.Stretch;
+import org.rouse.verification.room.Timeline;
+import org.rouse.verification.room.Truth;
+
+/** Finds the matches of a rule that really were, that its shard was told of in the end, and that no commit served. */
+final class UnservedMatches {
+    /** How long a shard waits for a device beyond its wake period, before it records a match without it. */
+    private static final long ANSWERS_WITHIN_US = 10 * Times.SECOND_US;
+
+    /** A rule whose shard takes it for lasting is tried by then, however it is paced. */
+    private static final long TRIED_WITHIN_US = 60 * Times.SECOND_US;
+
+    /** How a match stands in what its shard was told. */
+    enum Kind {
+        ENDED,
+        /** An event that nobody took. */
+        EVENT,
+        /** It still lasts, or a silent device hides its end. */
+        OPEN
+    }
+
+    /**
+     * A match with no commit.
+     *
+     * @param begin the line that began it
+     * @param dueUs an attempt before this is not its own
+     * @param triedByUs nor is one after this, unless it is {@code missed}
+     * @param recordedByUs a run that lasted until then has its record
+     */
+    record Match(Kind kind, @Nullable RecordLine begin, long beginUs, long dueUs, long triedByUs, long recordedByUs) {}
+
+    private record Id(String device, long id) {}
+
+    private final History history;
+    private final Room room;
+    private final Set<Id> taken = new HashSet<>();
+    private final Spans leaderless;
+
+    UnservedMatches(History history) {
+        this.history = history;
+        room = new Room(history);
+        history.commits().stream()
+                .flatMap(commit -> commit.ops().stream())
+                .filter(op -> op.verb() == RecordedOp.Verb.GET)
+                .forEach(op -> taken.add(new Id(op.bag(), op.id())));
+        leaderless = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));
+    }
+
+    /** In the order of their beginnings. */
+    List<Match> of(Rule rule) {
+        Matches matches = room.matchesOf(rule, Set.of());
+        if (matches == null) {
+            return List.of();
+        }
+        Point event = matches.eventPoint();
+        return event == null ? ofStates(rule, matches) : ofEvents(rule, matches, event);
+    }
+
+    private List<Match> ofStates(Rule rule, Matches matches) {
+        Timeline witnessed = matches.witnessed(null);
+        List<Stretch> due =
+                witnessed.sure().stream().filter(sure -> lasted(rule, sure)).toList();
+        List<Commit> commits = history.firings(rule);
+        List<Match> unserved = new ArrayList<>();
+        int next = 0;
+        for (Stretch real :
+                due.isEmpty() ? List.<Stretch>of() : matches.real(null).possible()) {
+            long endUs = real.end() == null ? Spans.FOREVER_US : real.end().atUs();
+            List<Stretch> seen =
+                    Times.between(due, sure -> sure.begin().atUs(), real.begin().atUs(), endUs - 1);
+            if (seen.isEmpty()) {
+                continue;
+            }
+            while (next < commits.size()
+                    && commits.get(next).decidedUs() < real.begin().atUs() - history.slackUs()) {
+                next++;
+            }
+            if (next < commits.size()
+                    && Witness.of(history, rule, commits.get(next)).fromUs() <= real.latestEndUs()) {
+                next++;
+            } else {
+                unserved.add(match(rule, real, seen.get(0), witnessed));
+            }
+        }
+        return unserved;
+    }
+
+    /** An edit of the rule starts its timer again. */
+    private boolean lasted(Rule rule, Stretch sure) {
+        long dwellUs = Times.micros(rule.dwell());
+        long untilUs = Math.min(sure.earliestEndUs(), history.endUs());
+        return dwellUs == 0
+                || history.outages().on(rule, "edit").longestGapUs(sure.latestBeginUs(), untilUs)
+                        >= dwellUs + dwellUs / 50;
+    }
+
+    private Match match(Rule rule, Stretch real, Stretch seen, Timeline witnessed) {
+        long dwellUs = Times.micros(rule.dwell());
+        long beginUs = seen.begin().atUs();
+        long dueUs = dwellUs == 0
+                ? real.begin().atUs() - history.slackUs()
+                : real.earliestBeginUs() + dwellUs - dwellUs / 50;
+        Moment end = witnessed.after(beginUs, Spans.FOREVER_US).stream()
+                .filter(moment -> moment.truth() == Truth.FALSE)
+                .findFirst()
+                .orElse(null);
+        if (end == null) {
+            List<Moment> untilDue = witnessed.during(beginUs, beginUs + dwellUs);
+            long knownUs = Math.max(beginUs, untilDue.get(untilDue.size() - 1).knownUs());
+            long waitUs = TRIED_WITHIN_US + dwellUs + Times.micros(rule.rest()) + 3 * longestWakeUs(rule);
+            Spans stopped = history.outages()
+                    .preventing(history.devicesOf(rule.actions()))
+                    .union(leaderless)
+                    .union(history.outages().on(rule, "disable"));
+            long byUs = stopped.firstGapUs(knownUs, waitUs) + waitUs;
+            return new Match(Kind.OPEN, seen.begin().line(), beginUs, dueUs, Spans.FOREVER_US, byUs);
+        }
+        long knownUs = Math.max(end.atUs(), end.knownUs());
+        long lagUs = lagUs(rule);
+        long waitUs = lagUs + (bags(rule) > 1 ? longestWakeUs(rule) + ANSWERS_WITHIN_US + Times.SECOND_US : 0);
+        return new Match(
+                Kind.ENDED,
+                seen.begin().line(),
+                beginUs,
+                dueUs,
+                leaderless.firstGapUs(knownUs, lagUs) + lagUs,
+                leaderless.firstGapUs(knownUs, waitUs) + waitUs);
+    }
+
+    private List<Match> ofEvents(Rule rule, Matches matches, Point point) {
+        List<Match> unserved = new ArrayList<>();
+        if (point.expiry() == null || !rule.dwell().isZero()) {
+            return unserved;
+        }
+        DeviceHistory device = matches.eventDevice();
+        long lifeUs = Times.micros(requireNonNull(point.expiry()));
+        for (DeviceLine event : device.publishes(point.name())) {
+            long heardUs = room.shownUs(event);
+            if (event.atUs() < 0 || heardUs == Spans.FOREVER_US || taken.contains(new Id(event.device(), event.id()))) {
+                continue;
+            }
+            long takenUs = history.takenUs(event);
+            // After a power cut nobody knows an event's age.
+            long expiresUs = (device.interrupted() ? heardUs : takenUs) + lifeUs;
+            long waitUs = RuleWatch.HEARD_WITHIN_US + (bags(rule) > 1 ? longestWakeUs(rule) : 0);
+            long byUs = Math.max(
+                    leaderless.firstGapUs(Math.max(heardUs, expiresUs), waitUs) + waitUs,
+                    history.outages().ofShards().firstGapUs(expiresUs - lifeUs, lifeUs + waitUs) + lifeUs + waitUs);
+            List<Moment> life = matches.witnessed(event).during(takenUs - Times.SECOND_US, expiresUs + Times.SECOND_US);
+            if (life.stream().allMatch(moment -> moment.truth() == Truth.TRUE)) {
+                long knownUs = life.get(life.size() - 1).knownUs();
+                byUs = Math.max(byUs, leaderless.firstGapUs(knownUs, waitUs) + waitUs);
+                unserved.add(new Match(Kind.EVENT, event, takenUs, takenUs - history.slackUs(), byUs, byUs));
+            }
+        }
+        return unserved;
+    }
+
+    /** How long after a change is logged the rule's shard has acted on it. Another building's hears of it later. */
+    private long lagUs(Rule rule) {
+        long buildings = rule.lines().stream()
+                .map(Line::bag)
+                .filter(bag -> bag != null && !bag.equals(Names.ALARMS) && !bag.equals(Names.CLOCK))
+                .map(bag -> Names.building(requireNonNull(bag)))
+                .distinct()
+                .count();
+        return history.slackUs() + (buildings > 1 ? RuleWatch.HEARD_WITHIN_US : Times.SECOND_US);
+    }
+
+    private static long bags(Rule rule) {
+        return rule.when().stream()
+                .filter(line -> line.bag() != null)
+                .map(Line::bag)
+                .distinct()
+                .count();
+    }
+
+    private long longestWakeUs(Rule rule) {
+        return history.devicesOf(rule.lines()).stream()
+                .mapToLong(device -> Times.micros(device.spec().wakePeriod()))
+                .max()
+                .orElse(0);
+    }
+}
