@@ -188,7 +188,7 @@ final class Timeline {
                 return false;
             }
             if (track.stepsAt(fromUs) || track.stepsAt(untilUs)) {
-                isRough |= track.mayComeLate();
+                isRough |= track.isSampledAt(track.stepsAt(fromUs) ? fromUs : untilUs);
                 isGuessed |= track.stepsAt(fromUs) && track.at(fromUs).isGuess();
             }
         }

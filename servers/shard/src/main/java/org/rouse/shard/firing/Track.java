@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.Line;
@@ -99,10 +100,6 @@ final class Track {
         return line.bag();
     }
 
-    boolean mayComeLate() {
-        return mayComeLate;
-    }
-
     List<Step> steps() {
         return steps;
     }
@@ -122,6 +119,14 @@ final class Track {
 
     boolean stepsAt(long atUs) {
         return at(atUs).atUs == atUs;
+    }
+
+    /** Whether its step at this time is a device's sample, whose time is rough. A commit's is exact. */
+    boolean isSampledAt(long atUs) {
+        return mayComeLate
+                && Stream.of(at(atUs - 1), at(atUs))
+                        .flatMap(step -> step.tuples.stream())
+                        .anyMatch(entry -> DeviceTupleIds.isSampled(entry.id()));
     }
 
     /** Whether what it showed at this time has been forgotten, or was never logged. */
