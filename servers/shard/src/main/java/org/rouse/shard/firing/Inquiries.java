@@ -82,13 +82,12 @@ final class Inquiries {
     boolean awaitsCarrier(Takeover takeover, boolean hurry) {
         Key key = new Key(Subject.TAKEOVER, takeover.atUs());
         Inquiry asked = open.get(key);
-        List<String> bags = takeover.carriers().stream()
-                .filter(carrier -> carrier.isUnheardAt(takeover.atUs()))
+        List<String> bags = takeover.awaited().stream()
                 .sorted(Comparator.comparingLong(Track::watermarkUs).reversed())
                 .map(Track::bag)
                 .limit(asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2 ? 3 : Long.MAX_VALUE)
                 .toList();
-        return takeover.mayBeAnswered() && awaits(key, bags, hurry, () -> patienceUs(takeover));
+        return !bags.isEmpty() && awaits(key, bags, hurry, () -> patienceUs(takeover));
     }
 
     /**
@@ -99,6 +98,9 @@ final class Inquiries {
         List<String> bags = takeover.unheard();
         if (!isSafety) {
             return wakePeriodUs(bags, true) + REACH_US;
+        }
+        if (takeover.carriers().isEmpty()) {
+            return HELD_UP_US;
         }
         boolean wereLost = bags.stream().allMatch(bag -> watermarks.wasLostBy(bag, takeover.atUs()));
         if (tenure.steadyUs() - takeover.atUs() > HELD_UP_US) {

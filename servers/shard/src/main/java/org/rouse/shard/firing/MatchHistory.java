@@ -17,14 +17,14 @@ import org.rouse.shard.proto.RulePast;
  * A rule's {@link Timeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
- * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. Any other needs only its {@link Mark}.
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind time to account for.
  */
 final class MatchHistory {
     final Timeline timeline;
 
     private final Tenure tenure;
     private final long id;
-    private final boolean isLogged;
+    
     private final boolean hasAlternatives;
 
     /** The matches that have committed or are on record as missed, and so need no verdict. */
@@ -43,6 +43,7 @@ final class MatchHistory {
 
     private boolean isSpent;
     private boolean hasNews;
+    private boolean isInTheLog;
     private boolean logsWhole;
 
     MatchHistory(Tenure tenure, Watermarks watermarks, long id, Rule rule, Timeline.Sight sight, long startUs) {
@@ -50,8 +51,8 @@ final class MatchHistory {
         this.id = id;
         RulePast past = tenure.state().pasts().of(id);
         timeline = new Timeline(tenure, watermarks, rule, past, sight, startUs);
-        isLogged = timeline.tracks.stream().map(Track::bag).distinct().count() > 1;
-        hasAlternatives = Alternatives.occurIn(rule.when());
+        isInTheLog = past.getLinesCount() > 0;
+hasAlternatives = Alternatives.occurIn(rule.when());
         hasNews = past.getLinesCount() == 0;
         settled.addAll(past.getRecordedSteadyUsList());
         firsts.addAll(past.getFirstsSteadyUsList());
@@ -183,18 +184,25 @@ final class MatchHistory {
 
     /** Ends a review. Nothing after {@code neededUs} is forgotten. */
     void close(long neededUs) {
-        if (isLogged && !hasNews) {
+        if (!hasNews && !timeline.tracks.isEmpty()) {
             return;
         }
         List<Match> before = List.copyOf(timeline.matches());
         long beforeUs = timeline.horizonUs();
         timeline.forgetOld(neededUs);
-        if (timeline.horizonUs() != beforeUs) {
-            long horizonUs = timeline.horizonUs();
-            moveUp(horizonUs, before.stream().filter(match -> match.contains(horizonUs)).findAny().map(Match::beginUs).orElse(horizonUs));
+        long horizonUs = timeline.horizonUs();
+        if (horizonUs != beforeUs) {
+            long headBeginUs = horizonUs;
+            for (Match match : before) {
+                headBeginUs = match.contains(horizonUs) ? match.beginUs() : headBeginUs;
+            }
+            moveUp(horizonUs, headBeginUs);
         }
-        if (isLogged) {
+        if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(track -> track.hasAny(step -> step.watch() == Track.Watch.BLIND)) : !timeline.tracks.isEmpty()) {
             log();
+        } else if (isInTheLog) {
+            isInTheLog = false;
+            tenure.log().recordLazily(Fact.newBuilder().setLookedBack(RulePast.newBuilder().setRule(id)));
         }
         hasNews = false;
     }
@@ -220,8 +228,9 @@ final class MatchHistory {
     private void log() {
         boolean isVersion4 = tenure.clusterVersion() >= 4;
         RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
-        timeline.tracks.forEach(track -> news.addLines(track.takeNews(logsWhole, isVersion4 && hasAlternatives)));
+        timeline.tracks.forEach(track -> news.addLines(track.takeNews(logsWhole || !isInTheLog, isVersion4 && hasAlternatives)));
         logsWhole = false;
+ isInTheLog = true;
         if (lastCommit != null) {
             Match match = timeline.matchAt(lastCommit.getFiredSteadyUs());
             news.setEnded(lastCommit).setEndedSteadyUs(match == null || match.isOpen() ? 0 : match.endUs());

@@ -88,7 +88,7 @@ final class MatchTimer {
 
     /** The end of the last time in which the match rested on a line that nobody watched. */
     private static long observedSinceUs(Timeline timeline, Match match) {
-        if (timeline.tracks.stream().allMatch(track -> track.steps().stream().noneMatch(Step::isUnobserved))) {
+        if (timeline.tracks.stream().noneMatch(track -> track.hasAny(Step::isUnobserved))) {
             return Track.EVER_US;
         }
         long sinceUs = Track.EVER_US;

@@ -85,7 +85,7 @@ final class MatchTrigger extends Trigger {
         boolean isAsking = takeover != null
                 && (commit != null || dwellUs() > 0)
                 && derived.inquiries.awaitsCarrier(takeover, commit == null && timer.isNearlyDue(derived, match));
-        choice.passOver(takeover == null || isAsking || (commit == null && dwellUs() == 0) ? List.of() : takeover.unheard());
+        choice.passOver(takeover == null || isAsking || (commit == null && dwellUs() == 0) ? List.of() : takeover.carriers().stream().map(Track::bag).toList());
         TupleData signature = pin(commit, solution);
         if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
             commit = fired(tenure.steadyUs(), match.beginUs(), signature).build();
@@ -104,8 +104,9 @@ final class MatchTrigger extends Trigger {
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), takeover.unheard());
         } else {
             rest(commit);
-            if (takeover != null && takeover.atUs() + dwellUs() > tenure.steadyUs()) {
-                waitFor(takeover.atUs() + dwellUs() - tenure.steadyUs());
+            long leftUs = takeover == null ? 0 : takeover.atUs() + Math.max(dwellUs(), Timeline.BLUR_US) - tenure.steadyUs();
+            if (leftUs > 0) {
+                waitFor(leftUs);
             }
         }
     }
@@ -141,7 +142,7 @@ final class MatchTrigger extends Trigger {
         for (Takeover takeover : derived.takeovers.open()) {
             if (takeover.lasts()
                     && match.contains(takeover.atUs())
-                    && (commit == null || (takeover.atUs() > commit.getFiredSteadyUs() && !takeover.resumes()))) {
+                    && (commit == null || (takeover.atUs() > commit.getFiredSteadyUs() && takeover.mayBeANewMatch()))) {
                 newest = takeover;
             }
         }
@@ -218,11 +219,9 @@ final class MatchTrigger extends Trigger {
         if (restUs > 0) {
             waitFor(restUs);
         } else if (mayFire()) {
-            choice.program(pinned);
-            long atUs = derived.timeline.newestStepUs(match, track -> choice.reads(track.line));
             isFirst = due.isFirst;
             unheard = !carriers.isEmpty() ? carriers : bridges.stream().filter(this::isWorthADoubt).toList();
-            start(fired(due.sinceUs, carriers.isEmpty() ? atUs : Math.max(atUs, fromUs), due.signature));
+            start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
 
@@ -300,6 +299,10 @@ final class MatchTrigger extends Trigger {
 
     @Override
     public Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
+        Timeline timeline = history().timeline;
+        Match current = timeline.current();
+ long vouchedUs = current == null ? Track.EVER_US : timeline.newestStepUs(current, track -> choice.reads(track.line));
+        cause.getMarkBuilder().setFiredSteadyUs(Math.max(vouchedUs, cause.getMark().getFiredSteadyUs()));
         if (!values.isEmpty()) {
             List<Value> fields = new ArrayList<>();
             for (int index = 0; index < used.size(); index++) {

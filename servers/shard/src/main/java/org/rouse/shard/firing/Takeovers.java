@@ -7,47 +7,63 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.firing.Track.Step;
 
 /**
- * Finds where a match of alternatives may be two. Devices speak only of changes, so one that died showing smoke looks like one that still
- * sees it. That does not matter until another comes to fit: the match then goes on only if some carrier is heard to have lasted until then.
+ * Finds where one match may be two, since an unknown time lies between two in which the lines are surely met.
+ *
+ * <p>Devices speak only of changes, so an alternative that died showing smoke looks like one that still sees it. That does not matter until
+ * another comes to fit: the match then goes on only if some carrier is heard to have lasted until then. A sensor that comes back from a
+ * blind time, and fits as before, takes over from itself, and nobody can vouch for that.
  */
 final class Takeovers {
     private final Timeline timeline;
     private final List<List<Track>> groups;
+ private final List<Track> alternatives;
 
-    /** Every alternative that came to fit up to this time had a carrier that has been heard since. */
+    /** No takeover up to this time is in doubt. */
     private long vouchedUs = Track.EVER_US;
 
     private List<Takeover> open = List.of();
 
     /**
-     * A time at which an alternative came to fit, in a match that only unknown ones kept up until then.
+     * A time at which a line came to fit, in a match that only unknown ones kept up until then.
      *
      * @param untilUs how long the lines are met without the carriers
-     * @param resumes the alternative fitted before too, but was not observed for a while
+     * @param carriers its alternatives that fitted, for all that is known
+     * @param before how the line was watched until then, if it fitted then too
      */
-    record Takeover(long atUs, long untilUs, List<Track> carriers, boolean resumes) {
+    record Takeover(long atUs, long untilUs, Track joiner, List<Track> carriers, Track.Watch before) {
+        /** False if it only makes a timer start again. */
+        boolean mayBeANewMatch() {
+            return before != Track.Watch.UNFOLLOWED;
+        }
+
         boolean lasts() {
             return untilUs == Long.MAX_VALUE;
         }
 
         List<String> unheard() {
-            return carriers.stream().map(Track::bag).distinct().sorted().toList();
+            return Stream.concat(carriers.stream(), before == Track.Watch.OBSERVED ? Stream.of() : Stream.of(joiner))
+                    .map(Track::bag).distinct().sorted().toList();
         }
 
-        /** False if each carrier has been heard since, and was not observing. */
-        boolean mayBeAnswered() {
-            return carriers.stream().anyMatch(carrier -> carrier.isUnheardAt(atUs));
+        /** The lines whose word may yet settle it. A sensor tells of its boot before it tells of its reading. */
+        List<Track> awaited() {
+            return Stream.concat(
+                            carriers.stream().filter(carrier -> carrier.isUnheardAt(atUs)),
+                            Stream.of(joiner).filter(self -> before == Track.Watch.BLIND && self.isUnheardAt(atUs + Timeline.BLUR_US)))
+                    .toList();
         }
     }
 
     Takeovers(Timeline timeline) {
         this.timeline = timeline;
-        groups = timeline.truth.groups().stream().filter(group -> group.size() > 1).toList();
+        groups = timeline.truth.groups();
+        alternatives = groups.stream().filter(group -> group.size() > 1).flatMap(List::stream).toList();
     }
 
     /** Those that nobody has vouched for, oldest first. */
@@ -85,15 +101,13 @@ final class Takeovers {
     /** The alternatives that may have filled every break between a time and a later match, for all that is known. */
     List<Track> mayHaveBridged(long fromUs, Match match) {
         Set<Track> unheard = new LinkedHashSet<>();
-        for (long atUs : groups.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, match.beginUs())) {
+        for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, match.beginUs())) {
             if (timeline.matchAt(atUs) == null) {
                 if (!timeline.truth.mayHold(atUs, track -> track.isUnheardAt(atUs))) {
                     return List.of();
                 }
-                groups.forEach(group -> group.stream()
-                        .filter(track -> track.isUnheardAt(atUs) && !track.mayHold(track.at(atUs)))
-                        .forEach(unheard::add));
-            }
+                alternatives.stream().filter(track -> track.isUnheardAt(atUs) && !track.mayHold(track.at(atUs))).forEach(unheard::add);
+}
         }
         return List.copyOf(unheard);
     }
@@ -101,18 +115,22 @@ final class Takeovers {
     private Optional<Takeover> find(List<Track> group, Track joiner, int index) {
         Step step = joiner.steps().get(index);
         long atUs = step.atUs();
-        Match match = timeline.matchAt(atUs);
-        if (step.isUnobserved() || !joiner.mayHold(step) || match == null || match.beginUs() == atUs) {
+        Step previous = joiner.steps().get(index - 1);
+        Track.Watch before = joiner.mayHold(previous) ? previous.watch() : Track.Watch.OBSERVED;
+        if (step.isUnobserved() || !joiner.mayHold(step) || (group.size() == 1 && before != Track.Watch.BLIND)) {
             return Optional.empty();
         }
-        boolean resumes = joiner.steps().get(index - 1).isUnobserved() && joiner.mayHold(joiner.steps().get(index - 1));
+        Match match = timeline.matchAt(atUs);
+        if (match == null || match.beginUs() == atUs) {
+            return Optional.empty();
+        }
         List<Track> carriers = group.stream()
                 .filter(other -> !other.equals(joiner) && other.mayHold(other.at(atUs - 1)))
                 .filter(other -> other.isUnheardAt(atUs) || other.at(atUs - 1).isUnobserved())
                 .toList();
         Predicate<Track> isCarrier = Set.copyOf(carriers)::contains;
-        if (carriers.isEmpty()
-                || timeline.truth.holds(atUs - 1, isCarrier.or(track -> resumes && track.equals(joiner)))
+        if ((carriers.isEmpty() && before != Track.Watch.BLIND)
+                || timeline.truth.holds(atUs - 1, isCarrier.or(track -> before != Track.Watch.OBSERVED && track.equals(joiner)))
                 || !timeline.truth.holds(atUs, isCarrier)) {
             return Optional.empty();
         }
@@ -120,6 +138,6 @@ final class Takeovers {
                 .filter(laterUs -> !timeline.truth.holds(laterUs, isCarrier))
                 .findFirst()
                 .orElse(match.endUs());
-        return Optional.of(new Takeover(atUs, untilUs, carriers, resumes));
+        return Optional.of(new Takeover(atUs, untilUs, joiner, carriers, before));
     }
 }

@@ -26,8 +26,8 @@ import org.rouse.tuples.DeviceTupleIds;
  * A rule's matches, as a function of the steps of its lines. Nothing else says when a match began or ended. A step that comes late is put where
  * it belongs, and the matches from there on are worked out again, so a new leader that has the same steps has the same matches.
  *
- * <p>With no timer and nothing that can come out of order, the order of arrival is the order in the room. Such a rule needs no steps: each
- * change only extends its matches.
+ * <p>A step that is the newest only extends the matches, by the search that the trigger has made anyway. That is every step of a rule on one
+ * bag. A rule with no timer whose bags cannot come late keeps no steps at all.
  */
 final class Timeline {
     /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
@@ -36,8 +36,12 @@ final class Timeline {
     private static final long OPEN = Long.MAX_VALUE;
     private static final int MOST_STEPS = 64;
 
+    /** More than twice what a device can keep. */
+    private static final int MOST_NEEDED_STEPS = 512;
+
     final List<Track> tracks = new ArrayList<>(0);
     final Truth truth;
+    final boolean isOnOneBag;
 
     private final Tenure tenure;
     private final List<Match> matches = new ArrayList<>(2);
@@ -95,9 +99,10 @@ final class Timeline {
                 .map(Line.Seek.class::cast)
                 .toList();
         Map<String, List<Line.Seek>> byBag = seeks.stream().collect(Collectors.groupingBy(Line.Seek::bag));
-        if (!rule.dwell().isZero() || (byBag.size() > 1 && seeks.stream().anyMatch(watermarks::mayComeLate))) {
+        if (!rule.dwell().isZero() || seeks.stream().anyMatch(watermarks::mayComeLate)) {
             seeks.forEach(line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
         }
+        isOnOneBag = byBag.size() == 1;
         truth = new Truth(rule.when(), tracks);
         horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? Track.EVER_US : startUs;
         for (int index = 0; index < tracks.size(); index++) {
@@ -236,17 +241,14 @@ final class Timeline {
         return fromUs;
     }
 
-    /** Drops what no late step can change any more, and what there is no room for. Nothing after {@code neededUs} goes. */
+    /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is given more room. */
     void forgetOld(long neededUs) {
-        long atUs = Long.MAX_VALUE;
-        long crowdedUs = matches.size() > MOST_STEPS ? matches.get(matches.size() - MOST_STEPS).beginUs : Track.EVER_US;
+        long atUs = tenure.steadyUs();
         for (Track track : tracks) {
             atUs = Math.min(atUs, track.watermarkUs());
-            int surplus = track.steps().size() - MOST_STEPS;
-            crowdedUs = surplus > 0 ? Math.max(crowdedUs, track.steps().get(surplus).atUs()) : crowdedUs;
         }
-        atUs = Math.min(atUs, tenure.steadyUs());
-        atUs = Math.min(neededUs, Math.max(crowdedUs, atUs - 2 * blurUs(atUs)));
+        atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
+        atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
         for (Track track : tracks) {
             track.forgetBefore(atUs);
         }
@@ -266,6 +268,16 @@ final class Timeline {
         if (head != null) {
             matches.set(0, new Match(horizonUs, head.endUs, head.events));
         }
+    }
+
+    /** The time before which all must go, to keep to so many steps of a line and so many matches. */
+    private long crowdedUs(int most) {
+        long atUs = matches.size() > most ? matches.get(matches.size() - most).beginUs : Track.EVER_US;
+        for (Track track : tracks) {
+            int surplus = track.steps().size() - most;
+            atUs = surplus > 0 ? Math.max(atUs, track.steps().get(surplus).atUs()) : atUs;
+        }
+        return atUs;
     }
 
     private void findHorizon() {

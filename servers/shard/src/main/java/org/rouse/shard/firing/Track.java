@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -13,6 +14,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.shard.state.Notes;
+import org.rouse.shard.state.Shelves;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -39,26 +41,39 @@ final class Track {
     private long loggedWatermarkUs = EVER_US;
     private int unlogged;
     private int gaps;
+    private int blindGaps;
+
+    /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
+    enum Watch {
+        OBSERVED,
+        /** The device observed, but a pause or a lost feed kept the rule from following it. */
+        UNFOLLOWED,
+        /** The device was without power or room, so its room may have changed and changed back. */
+        BLIND
+    }
 
     /**
      * What fitted the line from one time until its next step.
      *
      * @param isCrowded too many tuples fitted to keep. It then has one if the whole rule matched, and none if not
      * @param isGuess its time is only a lower bound
-     * @param isUnobserved nobody watched the bag, so its tuples are only those of the step before
      */
-    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, boolean isUnobserved) {
+    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
         static Step of(RulePast.Step logged) {
             return new Step(
                     logged.getAtSteadyUs(),
                     logged.getTuplesList().stream().map(Protos::entry).toList(),
                     logged.getTooManyTuples(),
                     logged.getTimeIsAGuess(),
-                    logged.getUnobserved());
+                    logged.getBlind() ? Watch.BLIND : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED);
+        }
+
+        boolean isUnobserved() {
+            return watch != Watch.OBSERVED;
         }
 
         Step dated(long newUs, boolean guess) {
-            return new Step(newUs, tuples, isCrowded, guess, false);
+            return new Step(newUs, tuples, isCrowded, guess, Watch.OBSERVED);
         }
 
         RulePast.Step.Builder logged(int clusterVersion) {
@@ -66,7 +81,7 @@ final class Track {
                     .setAtSteadyUs(atUs)
                     .setTooManyTuples(isCrowded)
                     .setTimeIsAGuess(isGuess)
-                    .setUnobserved(isUnobserved && clusterVersion >= 4);
+                    .setUnobserved(isUnobserved() && clusterVersion >= 4).setBlind(watch == Watch.BLIND && clusterVersion >= 4);
             tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
             return step;
         }
@@ -82,7 +97,8 @@ final class Track {
         bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
         bagPatterns = ofItsBag.stream().map(Track::patternOf).toList();
         mayComeLate = watermarks.mayComeLate(line);
-        gaps = countGaps();
+        gaps = countGaps(true);
+ blindGaps = countGaps(false);
     }
 
     void begin(Step first) {
@@ -115,6 +131,15 @@ final class Track {
             index--;
         }
         return steps.get(index);
+    }
+
+    boolean hasAny(Predicate<Step> kind) {
+        for (Step step : steps) {
+            if (kind.test(step)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean stepsAt(long atUs) {
@@ -159,7 +184,7 @@ final class Track {
             tuples.add(found.next());
         }
         if (!hasVariables || !found.hasNext()) {
-            return new Step(EVER_US, tuples, false, false, false);
+            return new Step(EVER_US, tuples, false, false, Watch.OBSERVED);
         }
         List<Entry> witness = match == null
                 ? List.of()
@@ -168,7 +193,7 @@ final class Track {
                         .map(Effect.Take::entry)
                         .findFirst()
                         .orElse(tuples.get(0)));
-        return new Step(EVER_US, witness, true, false, false);
+        return new Step(EVER_US, witness, true, false, Watch.OBSERVED);
     }
 
     boolean isNews(Step seen) {
@@ -191,12 +216,15 @@ final class Track {
     /** Whether the bag has just come back from a time in which nobody watched it. If so, that time has become a step. */
     boolean followGap(long untilUs) {
         int before = gaps;
-        gaps = countGaps();
+        gaps = countGaps(true);
         if (gaps == before) {
             return false;
         }
+        int blindBefore = blindGaps;
+        blindGaps = countGaps(false);
+        boolean isBlind = blindGaps != blindBefore && mayComeLate && tenure.clusterVersion() >= 4;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
-        add(new Step(fromUs, last().tuples, last().isCrowded, false, true));
+        add(new Step(fromUs, last().tuples, last().isCrowded, false, isBlind ? Watch.BLIND : Watch.UNFOLLOWED));
         return true;
     }
 
@@ -229,10 +257,10 @@ final class Track {
     }
 
     /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
-    private int countGaps() {
+    private int countGaps(boolean withUnfollowed) {
         return tenure.state()
                 .shelves()
-                .gaps(bag(), point -> line.is(Line.Verb.NONE) && line.fields().get(0).condition().accepts(Value.of(point)));
+                .gaps(bag(), point -> point.equals(Shelves.UNFOLLOWED) ? withUnfollowed : line.is(Line.Verb.NONE) && line.fields().get(0).condition().accepts(Value.of(point)));
     }
 
     private List<Boolean> fits(List<Entry> tuples) {

@@ -30,11 +30,14 @@ final class Verdicts {
     private final Rule rule;
     private final long dwellUs;
 
-    /** By the date, when the match at the horizon began, if its timer ran through a time that no coordinator counted. */
+    /** By the date, when the first match began, if its timer ran through a time that no coordinator counted. */
     private final @Nullable Long crossedWallUs;
 
-    /** Whether the rule's earlier text owed the match at the horizon a firing, however short it turns out. */
+    /** Whether the rule's earlier text owed the first match a firing, however short it turns out. */
     private boolean inheritsDebt;
+
+    /** When the match began that stood at the first review, of which those two speak. */
+    private final long firstBeganUs;
 
     private boolean isFinal;
 
@@ -48,7 +51,9 @@ final class Verdicts {
         rule = trigger.rule;
         dwellUs = trigger.dwellUs();
         timeline = history.timeline;
-        Mark mark = tenure.state().mark(trigger.id);
+        Match first = timeline.current();
+ firstBeganUs = first == null ? Track.EVER_US : timeline.beganUs(first);
+ Mark mark = tenure.state().mark(trigger.id);
         crossedWallUs = mark != null && mark.getCrossedOutage() ? Long.valueOf(mark.getBeganWallUs()) : null;
     }
 
@@ -70,7 +75,6 @@ final class Verdicts {
                 neededUs = Math.min(neededUs, takeover.atUs() - 1);
             }
         }
-        inheritsDebt &= !timeline.matches().isEmpty() && timeline.isHead(timeline.matches().get(0)) && !history.isSettled(timeline.matches().get(0));
         return neededUs;
     }
 
@@ -82,7 +86,7 @@ final class Verdicts {
 
     /** A step has just come that is older than what is known of the other lines. Its line may have made a match then. */
     void judgeForgotten(long stepUs) {
-        for (Track track : timeline.tracks.size() > 1 ? timeline.tracks : List.<Track>of()) {
+        for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
             int count = track.steps().size();
             if (count < 3 || track.last().atUs() != stepUs || track.mayHold(track.last())) {
                 continue;
@@ -101,8 +105,12 @@ final class Verdicts {
         }
     }
 
+    private boolean isDueAtAnyLength(Match match) {
+        return (inheritsDebt || crossedWallUs != null) && timeline.beganUs(match) == firstBeganUs;
+    }
+
     private boolean wasDue(Match match) {
-        if (timeline.isHead(match) && (inheritsDebt || crossedWallUs != null)) {
+        if (isDueAtAnyLength(match)) {
             return true;
         }
         if (dwellUs > 0) {
@@ -133,14 +141,14 @@ final class Verdicts {
             }
             if (!unheard.isEmpty()) {
                 failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
+            } else if (isShortByTheDate(match)) {
+                failures.mayHaveMissed(
+                        rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
             } else if (!isSure) {
                 List<String> unknown = bagsOf(track -> timeline.truth.times(match.beginUs(), match.endUs()).stream()
                         .anyMatch(atUs -> isUnknown(track, match, atUs)));
                 failures.mayHaveMissed(
                         rule, "nothing shows how " + String.join(", ", unknown) + " stood for some of its time", unknown, needsRecord);
-            } else if (isShortByTheDate(match)) {
-                failures.mayHaveMissed(
-                        rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
             } else {
                 String why = trigger.allShown(match.events()) ? "its match ended" : "its event expired or was taken";
                 failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
@@ -151,9 +159,7 @@ final class Verdicts {
     }
 
     private boolean isSure(Match match) {
-        if (timeline.tracks.isEmpty()) {
-            return true;
-        }
+        if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) { return true; }
         return isSurelyBounded(match, match.beginUs() - 1) && isSurelyBounded(match, match.endUs()) && surelyLasted(match);
     }
 
@@ -166,7 +172,7 @@ final class Verdicts {
     }
 
     private boolean surelyLasted(Match match) {
-        boolean anyLengthWillDo = timeline.isHead(match) && (inheritsDebt || crossedWallUs != null);
+        boolean anyLengthWillDo = isDueAtAnyLength(match);
         NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
         Long sinceUs = null;
         for (long atUs : times) {
@@ -186,23 +192,23 @@ final class Verdicts {
     /** Whether no answer can tell any more what the line showed at this time of a match. */
     private boolean isUnknown(Track track, Match match, long atUs) {
         Step step = track.at(atUs);
-        boolean isAlone = timeline.tracks.stream().allMatch(other -> other.bag().equals(track.bag()));
+        
         long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
         return step.isUnobserved()
-                || (!isAlone && (step.isGuess() || (!track.stepsAt(match.endUs()) && track.isForgottenAt(fromUs))));
+                || (!timeline.isOnOneBag && (step.isGuess() || (!track.stepsAt(match.endUs()) && track.isForgottenAt(fromUs))));
     }
 
     private boolean isShortByTheDate(Match match) {
         return crossedWallUs != null
-                && timeline.isHead(match)
+                && isDueAtAnyLength(match)
                 && match.endUs() - timeline.beganUs(match) < dwellUs
                 && tenure.wallUs(match.endUs()) - crossedWallUs < dwellUs;
     }
 
-    /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it waits. */
+    /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */
     private boolean judge(Takeover takeover) {
         Match match = requireNonNull(timeline.matchAt(takeover.atUs()));
-        if (takeover.resumes()
+        if (!takeover.mayBeANewMatch()
                 || history.settledWithin(match.beginUs(), takeover.atUs()) == null
                 || history.settledWithin(takeover.atUs(), takeover.untilUs()) != null) {
             return true;
@@ -210,15 +216,22 @@ final class Verdicts {
         if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
             return false;
         }
-        boolean mayYetFire = takeover.lasts() && (rule.priority() == Priority.SAFETY || history.commitIn(match) == null);
-        if (!mayYetFire && Math.min(takeover.untilUs(), tenure.steadyUs()) - takeover.atUs() >= dwellUs) {
-            failures.mayHaveMissed(
-                    rule,
-                    "another device came to fit, and " + FailureLog.wentUnheard(takeover.unheard()),
-                    takeover.unheard(),
-                    true);
-            history.settle(takeover.atUs());
+        if (takeover.lasts() && rule.priority() == Priority.SAFETY) {
+            return history.commitIn(match) == null;
         }
+        long lastedUs = Math.min(takeover.untilUs(), tenure.steadyUs()) - takeover.atUs();
+        if (takeover.lasts() && history.commitIn(match) == null) {
+            return true;
+        }
+        if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? Timeline.BLUR_US : 0)) {
+            return !takeover.lasts();
+        }
+        failures.mayHaveMissed(
+                rule,
+                "the match before it may have ended while " + FailureLog.wentUnheard(takeover.unheard()),
+                takeover.unheard(),
+                true);
+        history.settle(takeover.atUs());
         return true;
     }
 

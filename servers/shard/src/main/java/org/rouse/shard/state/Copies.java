@@ -98,7 +98,7 @@ public final class Copies {
             unfinished.add(bag);
         }
         if (change.getFollowsGap()) {
-            state.shelves.noteGap(bag, change.getGapPoint(), state.factVersion);
+            state.shelves.noteGap(bag, feed.getWhole() ? Shelves.UNFOLLOWED : change.getGapPoint(), state.factVersion);
         }
         change.getRemovedList().forEach(id -> state.shelves.remove(bag, id));
         if (!isUnfinished(bag)) {
@@ -111,7 +111,7 @@ public final class Copies {
         if (page.getLast()) {
             unfinished.remove(page.getBag());
             // No rule has looked at it meanwhile.
-            state.shelves.noteGap(page.getBag(), Shelves.ALL_POINTS, state.factVersion);
+            state.shelves.noteGap(page.getBag(), Shelves.UNFOLLOWED, state.factVersion);
         }
     }
 

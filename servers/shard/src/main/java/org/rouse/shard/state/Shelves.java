@@ -25,6 +25,9 @@ public final class Shelves implements Bags {
 
     static final String ALL_POINTS = "";
 
+    /** In place of a point: the bag's changes were not followed for a while, though its device went on observing. */
+    public static final String UNFOLLOWED = "*";
+
     private static final long UNWEIGHED = -1;
 
     private static final int FEW_BAGS = 12;
