@@ -21,6 +21,9 @@ import org.rouse.shard.leading.Tenure;
 final class Inquiries {
     private static final long LOOK_EVERY_US = 250_000;
 
+    /** More wake calls than this for one question would crowd the channel. */
+    private static final int MOST_CALLED = 8;
+
     /** A device that can be called answers within this, unless loss is no longer a likely cause. */
     private static final long CALL_US = 5_000_000;
 
@@ -45,6 +48,7 @@ final class Inquiries {
 
     private enum Subject {
         MISS,
+ END,
         TAKEOVER,
         BREAK
     }
@@ -66,7 +70,7 @@ final class Inquiries {
 
     /** Whether a match that began then should wait for these bags before it is recorded as missed. */
     boolean awaitsVerdict(long beginUs, List<String> bags) {
-        return awaits(new Key(Subject.MISS, beginUs), bags, false, () -> wakePeriodUs(bags, true) + REACH_US);
+        return awaits(new Key(Subject.MISS, beginUs), bags, isSafety && bags.size() <= MOST_CALLED, () -> wakePeriodUs(bags, true) + REACH_US);
     }
 
     /** Whether a match that began then should wait for these bags, which may show that it has fired. One that is heard promptly never does. */
@@ -78,6 +82,13 @@ final class Inquiries {
                 () -> tenure.steadyUs() - beginUs > HELD_UP_US ? BACKLOGS_US : 0);
     }
 
+    /** Asks whether these bags saw a match end then. That only brings their heartbeats forward, and many wait for their windows as those do. */
+    void askAfterEnd(long endUs, List<String> bags) {
+        if (!bags.isEmpty()) {
+            awaits(new Key(Subject.END, endUs), bags, bags.size() <= MOST_CALLED, () -> wakePeriodUs(bags, true) + REACH_US);
+        }
+    }
+
     /** Whether some carrier may yet answer. One is enough, so the three that were heard last are asked first. */
     boolean awaitsCarrier(Takeover takeover, boolean hurry) {
         Key key = new Key(Subject.TAKEOVER, takeover.atUs());
@@ -87,7 +98,7 @@ final class Inquiries {
                 .map(Track::bag)
                 .limit(asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2 ? 3 : Long.MAX_VALUE)
                 .toList();
-        return !bags.isEmpty() && awaits(key, bags, hurry, () -> patienceUs(takeover));
+        return !bags.isEmpty() && awaits(key, bags, hurry || isSafety, () -> patienceUs(takeover));
     }
 
     /**
@@ -141,7 +152,7 @@ final class Inquiries {
         if (nowUs >= inquiry.untilUs) {
             return false;
         }
-        boolean inEarnest = hurry || isSafety || inquiry.untilUs - nowUs < REACH_US;
+        boolean inEarnest = hurry || inquiry.untilUs - nowUs < REACH_US;
         bags.forEach(bag -> watermarks.ask(bag, inEarnest));
         return true;
     }

@@ -71,6 +71,7 @@ final class MatchTrigger extends Trigger {
         }
         stopWaiting();
         Match match = derived.timeline.current();
+        askAfterTheEnd(derived, match);
         if (match == null || solution == null) {
             endMatch(derived);
             return;
@@ -165,6 +166,16 @@ final class MatchTrigger extends Trigger {
         return Protos.data(new Tuple(List.copyOf(values.values())));
     }
 
+    /** So that the next commit of a {@code safety} rule is in doubt only if an alternative really cannot be heard. */
+    private void askAfterTheEnd(Matches derived, @Nullable Match match) {
+        Mark last = rule.priority() == Priority.SAFETY && choice.hasAlternatives() ? derived.history.lastCommit() : null;
+        Match ended = last == null ? null : derived.timeline.matchAt(last.getFiredSteadyUs());
+        if (ended != null && !ended.isOpen()) {
+            derived.inquiries.askAfterEnd(
+                    ended.endUs(), mayHaveBridged(derived, match == null ? Long.MAX_VALUE : match.beginUs()));
+        }
+    }
+
     private void rest(Mark commit) {
         standDown("a late reading showed that its match had fired already");
         Mark shown = tenure.state().mark(id);
@@ -202,7 +213,7 @@ final class MatchTrigger extends Trigger {
     /** Waits out {@code when for}, the readings that may show the match to have fired, and {@code at most every}. */
     private void fireWhenDue(Matches derived, Match match, Due due, List<String> carriers) {
         long nowUs = tenure.steadyUs();
-        List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match) : List.of();
+        List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match.beginUs()) : List.of();
         boolean awaitsBridge = !bridges.isEmpty() && derived.inquiries.awaitsBridge(match.beginUs(), bridges);
         if (dwellUs() > 0 && due.atUs > nowUs) {
             standDown("its lines have not been seen to hold for its time");
@@ -233,21 +244,17 @@ final class MatchTrigger extends Trigger {
         firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
     }
 
-    /** The bags that have not been heard since the last commit's match seemed to end, and may have kept it up until this one. */
-    private List<String> mayHaveBridged(Matches derived, Match match) {
+    /** The bags that have not been heard since the last commit's match seemed to end, and may have kept it up until this time. */
+    private List<String> mayHaveBridged(Matches derived, long untilUs) {
         Mark last = derived.history.lastCommit();
-        return last == null || last.getFiredSteadyUs() >= match.beginUs()
+        return last == null || last.getFiredSteadyUs() >= untilUs
                 ? List.of()
-                : derived.takeovers.mayHaveBridged(last.getFiredSteadyUs(), match).stream()
-                        .map(Track::bag)
-                        .distinct()
-                        .sorted()
-                        .toList();
+                : derived.takeovers.mayHaveBridged(last.getFiredSteadyUs(), untilUs);
     }
 
-    /** The devices of a {@code safety} rule are heard every minute. Another's may be quiet for ten, with nothing wrong. */
+    /** Only a {@code safety} rule asks its alternatives when a match ends. Another's may be quiet for ten minutes with nothing wrong. */
     private boolean isWorthADoubt(String bag) {
-        return (rule.priority() == Priority.SAFETY && tenure.plan().owns(bag)) || firings.watermarks.isOutOfTouch(bag);
+        return rule.priority() == Priority.SAFETY || firings.watermarks.isOutOfTouch(bag);
     }
 
     private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {

@@ -22,7 +22,7 @@ final class Matches {
     void observe(Timeline.Sight sight) {
         Long stepUs = history.observe(sight);
         if (stepUs != null) {
-            verdicts.judgeForgotten(stepUs);
+            verdicts.judgeUnknownTimes(stepUs);
         }
         if (takeovers.follow(stepUs)) {
             history.touch();

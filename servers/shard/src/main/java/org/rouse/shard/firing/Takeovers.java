@@ -2,10 +2,10 @@ package org.rouse.shard.firing;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,16 +98,18 @@ final class Takeovers {
         return hasShrunk;
     }
 
-    /** The alternatives that may have filled every break between a time and a later match, for all that is known. */
-    List<Track> mayHaveBridged(long fromUs, Match match) {
-        Set<Track> unheard = new LinkedHashSet<>();
-        for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, match.beginUs())) {
+    /** The bags of the unheard alternatives that may have filled every break between these two times. */
+    List<String> mayHaveBridged(long fromUs, long untilUs) {
+        Set<String> unheard = new TreeSet<>();
+        for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
                 if (!timeline.truth.mayHold(atUs, track -> track.isUnheardAt(atUs))) {
                     return List.of();
                 }
-                alternatives.stream().filter(track -> track.isUnheardAt(atUs) && !track.mayHold(track.at(atUs))).forEach(unheard::add);
-}
+                alternatives.stream()
+                        .filter(track -> track.isUnheardAt(atUs) && !track.mayHold(track.at(atUs)))
+                        .forEach(track -> unheard.add(track.bag()));
+            }
         }
         return List.copyOf(unheard);
     }

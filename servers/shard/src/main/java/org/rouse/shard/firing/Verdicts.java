@@ -70,6 +70,12 @@ final class Verdicts {
             }
             tellOfRepeats(match);
         }
+        for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
+            Step gap = track.at(track.last().atUs() - 1);
+            if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + Timeline.BLUR_US)) {
+                neededUs = Math.min(neededUs, gap.atUs());
+            }
+        }
         for (Takeover takeover : takeovers.open()) {
             if (!judge(takeover)) {
                 neededUs = Math.min(neededUs, takeover.atUs() - 1);
@@ -84,25 +90,50 @@ final class Verdicts {
         judge();
     }
 
-    /** A step has just come that is older than what is known of the other lines. Its line may have made a match then. */
-    void judgeForgotten(long stepUs) {
+    /** A new step can show that there may have been a match where the timeline has none, since it lacks what some line showed then. */
+    void judgeUnknownTimes(long stepUs) {
         for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
-            int count = track.steps().size();
-            if (count < 3 || track.last().atUs() != stepUs || track.mayHold(track.last())) {
-                continue;
-            }
-            long fromUs = track.steps().get(count - 2).atUs();
-            Predicate<Track> isForgotten =
-                    other -> !other.bag().equals(track.bag()) && other.isForgottenAt(fromUs + timeline.blurUs(fromUs));
-            if (stepUs - fromUs >= dwellUs
-                    && track.mayHold(track.steps().get(count - 2))
-                    && timeline.tracks.stream().anyMatch(isForgotten)
-                    && timeline.matches().stream().noneMatch(match -> match.beginUs() < stepUs && match.endUs() > fromUs)
-                    && timeline.truth.mayHold(fromUs, isForgotten)) {
-                failures.mayHaveMissed(
-                        rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+            if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
+                if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
+                    failures.mayHaveMissed(
+                            rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+                }
             }
         }
+    }
+
+    private boolean heldWhileOthersAreForgotten(Track track) {
+        Step ended = track.steps().get(track.steps().size() - 2);
+        long fromUs = ended.atUs();
+        long untilUs = track.last().atUs();
+        Predicate<Track> isForgotten =
+                other -> !other.bag().equals(track.bag()) && other.isForgottenAt(fromUs + timeline.blurUs(fromUs));
+        return untilUs - fromUs >= dwellUs
+                && track.mayHold(ended)
+                && timeline.tracks.stream().anyMatch(isForgotten)
+                && timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
+                && timeline.truth.mayHold(fromUs, isForgotten);
+    }
+
+    /** A sensor that fits as it comes back from a gap came to do so at some time in it. The other lines may have held and ended since. */
+    private boolean mayHaveFittedInItsGap(Track track) {
+        Step gap = track.steps().get(track.steps().size() - 3);
+        long backUs = track.steps().get(track.steps().size() - 2).atUs();
+        if (!gap.isUnobserved() || track.mayHold(gap) || track.last().atUs() - backUs > Timeline.BLUR_US) {
+            return false;
+        }
+        Long sinceUs = null;
+        for (long atUs : timeline.truth.times(Math.max(gap.atUs(), timeline.horizonUs()), backUs)) {
+            if (timeline.truth.mayHold(atUs, track::equals)) {
+                sinceUs = sinceUs == null && timeline.matchAt(atUs) == null ? Long.valueOf(atUs) : sinceUs;
+                sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;
+            } else if (sinceUs != null && sinceUs > Track.EVER_US + 1 && atUs - sinceUs >= Math.max(dwellUs, Timeline.BLUR_US)) {
+                return true;
+            } else {
+                sinceUs = null;
+            }
+        }
+        return false;
     }
 
     private boolean isDueAtAnyLength(Match match) {
