@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import org.junit.jupiter.api.Test;
@@ -21,9 +22,10 @@ class FeedGapTest {
         campus.cutOff.clear();
 
         campus.pass(59_000);
-        assertThat(campus.outcomes("r")).isEmpty();
+        assertThat(campus.outcomes("r")).containsExactly(ABORTED);
+ assertThat(campus.mayHaveMissed("r")).containsExactly("b/co2");
         campus.pass(3_000);
-        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+        assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
     }
 
     @Test

@@ -1,12 +1,12 @@
 package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 /** One commit changes two of a rule's bags, in two buildings. The rule's home hears of one change before the other. */
 class HalfShownTest {
@@ -75,7 +75,8 @@ class HalfShownTest {
         commit(campus, "get b/store (\"t\")");
         commit(campus, "put b/store (\"t\")");
 
-        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, COMMITTED);
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, ABORTED, COMMITTED);
+        assertThat(campus.mayHaveMissed("dose")).containsExactly("b/store");
     }
 
     @Test
@@ -129,9 +130,8 @@ class HalfShownTest {
     }
 
     @Test
-    @KnownBug(name = "match-handed-between-buildings-fires-twice", failsWith = "commits for one match")
-    void andThoseOfAnotherWhoseFeedIsLate() {
-        TestCampus campus = started(EITHER);
+    void alternativesSeeACommitOfAnotherBuildingWhoseFeedIsLateInOrder() {
+TestCampus campus = started(EITHER);
         campus.dropsFeeds = true;
         commit(campus, "put b/store (\"t\")");
         commit(campus, "get a/tokens (\"t\")");

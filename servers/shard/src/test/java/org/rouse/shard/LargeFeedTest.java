@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import java.util.List;
@@ -43,9 +44,10 @@ class LargeFeedTest {
         fill(50, 2_000);
         campus.cutOff.clear();
         campus.mostBetweenShardsBytes = 0;
-        campus.pass(2_000);
+ campus.pass(2_000);
 
-        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+ assertThat(campus.outcomes("r")).containsExactly(COMMITTED, ABORTED);
+ assertThat(campus.mayHaveMissed("r")).hasSize(1);
         assertThat(campus.mostBetweenShardsBytes).isLessThan(A_PAGE_BYTES);
         assertCopied();
     }

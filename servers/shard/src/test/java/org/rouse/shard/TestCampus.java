@@ -169,6 +169,14 @@ final class TestCampus implements ShardHost {
                 .toList();
     }
 
+    /** The unheard bags of each record that says that the rule may have missed a match. */
+    List<String> mayHaveMissed(String rule) {
+        return decisions.stream()
+                .filter(decision -> decision.getRule().equals(rule) && decision.getMayHaveMissed())
+                .map(decision -> String.join(", ", decision.getUnheardList()))
+                .toList();
+    }
+
     List<Outcome> outcomes(String rule) {
         return decisions.stream()
                 .filter(decision -> decision.getRule().equals(rule))

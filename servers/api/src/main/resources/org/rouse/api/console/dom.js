@@ -18,7 +18,7 @@ export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}
 
 const GOOD = ['ok', 'up', 'committed', 'met', 'enabled'];
 const BAD = ['down', 'aborted', 'refused', 'overdue', 'dropped', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
-  'unserved', 'unreachable', 'unheard', 'radio', 'halted', 'safety', 'raised', 'missed', 'blocked', 'unworkable', 'error'];
+  'unserved', 'unreachable', 'unheard', 'radio', 'halted', 'safety', 'raised', 'missed', 'repeat', 'blocked', 'unworkable', 'error'];
 const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service'];
 
 export function badge(word) {

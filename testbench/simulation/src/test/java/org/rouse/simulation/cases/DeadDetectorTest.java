@@ -8,84 +8,125 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
-/** A match that has fired, and that only the last reading of a silent detector keeps up. */
+/** A match that has fired, and that only the last reading of a detector which nobody hears keeps up. */
 class DeadDetectorTest {
+    private static final String REPEAT = "may be a repeat [a/smoke-1]";
+    private static final String MAY_HAVE_MISSED = "may have missed [a/smoke-1]";
+
     @TempDir
     Path folder;
 
-    @Test
-    @KnownBug(name = "dead-detector-hides-the-next-fire", failsWith = "one firing for each fire")
-    void aLiveDetectorBeginsANewOne() {
-        assertThat(secondFire("when").play(360).commits("smoke"))
-                .as("one firing for each fire")
-                .hasSize(2);
+    /** At 45 s nobody has noticed the first detector's death, and by 300 s its health says so. */
+    @ParameterizedTest
+    @CsvSource({"when, 300, 300", "when for 10s, 300, 310", "when, 45, 50", "when for 10s, 45, 55"})
+    void aSafetyRuleFiresForALiveDetectorAndNamesTheDeadOne(String when, int fireS, int dueS) {
+        Played played = assertStory(secondFire("safety", when, fireS), "committed", REPEAT);
+
+        assertThat(played.commits("smoke").get(1).decidedUs() / 1e6).isBetween(dueS - 0.1, dueS + 1.0);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"when", "when for 10s"})
-    void aLiveDetectorCallsAPerson(String when) {
-        assertWarned(secondFire(when), 1);
+    @ValueSource(strings = {"when", "when for 30s"})
+    void anotherRuleDoesNotFireButMayHaveMissedAMatch(String when) {
+        assertStory(secondFire("normal", when, 300), "committed", MAY_HAVE_MISSED);
     }
 
     @Test
-    void evenIfItsFireCameAndWentWithoutAGateway() {
-        assertWarned(
-                firstFire("when")
-                        .fault("at: 40s, do: kill, target: device a/smoke-1")
-                        .fault("at: 200s, do: kill, target: gateway a/gw, for: 100s")
-                        .sample(240_000, "a/smoke-2", 1, "")
-                        .sample(260_000, "a/smoke-2", 0, ""),
-                1);
+    void aSecondFireThatCameAndWentWithoutAGatewayCallsAPerson() {
+        Stage stage = secondFire("safety", "when", 240)
+                .fault("at: 200s, do: kill, target: gateway a/gw, for: 100s")
+                .sample(260_000, "a/smoke-2", 0, "");
+        CompletableFuture<List<String>> texts = stage.alarmTextsAt(395_000, "missed");
+
+        assertStory(stage, "committed", MAY_HAVE_MISSED);
+        assertThat(texts.join()).singleElement().asString().contains("may have missed", "a/smoke-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"safety, 280, " + REPEAT, "safety, 320, " + REPEAT, "normal, 305, " + MAY_HAVE_MISSED, "normal, 330, " + MAY_HAVE_MISSED})
+    void aNewLeaderNeitherLosesNorDoublesTheSecondFire(String priority, int failoverS, String second) {
+        Stage stage = secondFire(priority, "when", 300).fault("at: " + failoverS + "s, do: kill, target: leader a, for: 5s");
+
+        assertStory(stage, "committed", second);
     }
 
     @Test
-    void evenThroughANewLeader() {
-        assertWarned(secondFire("when").fault("at: 280s, do: kill, target: leader a, for: 5s"), 1);
+    void eachLaterFireBehindTheDeadDetectorFiresToo() {
+        Stage stage = secondFire("safety", "when", 200).sample(220_000, "a/smoke-2", 0, "").sample(300_000, "a/smoke-2", 1, "");
+
+        assertStory(stage, "committed", REPEAT, REPEAT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"safety", "normal"})
+    void aDetectorThatJoinedInWhileTheFirstAnsweredBeginsNoMatchEvenForANewLeader(String priority) {
+        assertStory(secondFire(priority, "when", 20).fault("at: 100s, do: kill, target: leader a, for: 5s"), "committed");
     }
 
     @Test
-    void oneThatSawTheSameFireDoesNot() {
-        assertWarned(
-                firstFire("when")
-                        .sample(20_000, "a/smoke-2", 1, "")
-                        .fault("at: 40s, do: kill, target: device a/smoke-1"),
-                0);
+    void aDetectorThatJoinsInOnceTheFirstIsHeardAgainBeginsNoMatch() {
+        Stage stage = firstFire("safety", "when")
+                .fault("at: 40s, do: jam, target: device a/smoke-1, for: 200s")
+                .sample(320_000, "a/smoke-2", 1, "");
+
+        assertStory(stage, "committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"safety, 1, " + REPEAT, "normal, 1, " + MAY_HAVE_MISSED, "safety, 0,", "normal, 0,"})
+    void aDetectorThatWasWithoutPowerMaySeeAnotherFireIfItStillFits(String priority, int smoke, String second) {
+        Stage stage = firstFire(priority, "when")
+                .fault("at: 40s, do: kill, target: device a/smoke-1, for: 30s")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .sample(60_000, "a/smoke-1", smoke, "");
+
+        assertStory(stage, second == null ? new String[] {"committed"} : new String[] {"committed", second});
     }
 
     @Test
-    void norDoesOneThatJoinsInOnceTheFirstIsHeardAgain() {
-        assertWarned(
-                firstFire("when")
-                        .fault("at: 40s, do: jam, target: device a/smoke-1, for: 200s")
-                        .request(280_000, "finds it again", 20_000, "rd a/smoke-1 (\"v\", 1)")
-                        .sample(320_000, "a/smoke-2", 1, ""),
-                0);
+    void aPowerCutBeginsNoMatchIfAnotherDetectorWatchedThroughIt() {
+        Stage stage = firstFire("safety", "when")
+                .sample(20_000, "a/smoke-2", 1, "")
+                .fault("at: 40s, do: kill, target: device a/smoke-1, for: 30s");
+
+        assertStory(stage, "committed");
     }
 
-    private static void assertWarned(Stage stage, int times) {
-        CompletableFuture<List<String>> texts = stage.alarmTextsAt(350_000, "missed");
+    @Test
+    void aLoneSensorsPowerCutIsNotForgottenByTheLeaderThatOwesItsFiring() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .actuators("a/damper")
+                .rules("rule smoke; priority safety; at most every 2m; when; rd a/smoke-1 (\"v\", 1); do; put a/damper (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 40s, do: kill, target: device a/smoke-1, for: 10s")
+                .fault("at: 70s, do: kill, target: leader a, for: 5s");
 
-        assertThat(stage.play(360).commits("smoke")).hasSize(1);
-        assertThat(texts.join()).hasSize(times).allMatch(text -> text.contains("may have missed"));
+        assertStory(stage, "committed", REPEAT);
     }
 
-    private Stage secondFire(String when) {
-        return firstFire(when)
-                .fault("at: 40s, do: kill, target: device a/smoke-1")
-                .sample(300_000, "a/smoke-2", 1, "");
+    private static Played assertStory(Stage stage, String... attempts) {
+        Played played = stage.play(400);
+        assertThat(played.attempts("smoke")).extracting(Played::story).containsExactly(attempts);
+        return played;
     }
 
-    private Stage firstFire(String when) {
+    private Stage secondFire(String priority, String when, int atS) {
+        return firstFire(priority, when)
+                .fault("at: 42s, do: kill, target: device a/smoke-1")
+                .sample(atS * 1000L, "a/smoke-2", 1, "");
+    }
+
+    private Stage firstFire(String priority, String when) {
         return new Stage(folder)
                 .device("a/smoke-1", "sensor", "0")
                 .device("a/smoke-2", "sensor", "0")
                 .actuators("a/damper")
-                .rules("rule smoke; priority safety; " + when
-                        + "; rd any a/smoke-* (\"v\", 1); do; put a/damper (\"v\", 1); end")
-                .sample(10_000, "a/smoke-1", 1, "")
-                .request(60_000, "finds it silent", 20_000, "rd a/smoke-1 (\"v\", 1)");
+                .rules("rule smoke; priority %s; %s; rd any a/smoke-* (\"v\", 1); do; put a/damper (\"v\", 1); end"
+                        .formatted(priority, when))
+                .sample(10_000, "a/smoke-1", 1, "");
     }
 }

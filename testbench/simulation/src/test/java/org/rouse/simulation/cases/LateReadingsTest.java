@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A rule on several sensors whose readings reach the shard in another order than they were taken in. */
@@ -177,19 +176,29 @@ class LateReadingsTest {
     }
 
     @Test
-    @KnownBug(name = "late-handover-splits-a-match", failsWith = "commits for one match")
-    void aMatchFiresOnceThoughAThirdDetectorIsHeardBeforeTheOneThatBridgesIt() {
-        Stage stage = threeDetectors()
+    void aMatchThatOnlyACutOffDetectorBridgedFiresAgainInDoubtAndIsLaterNamedARepeat() {
+Stage stage = threeDetectors()
                 .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
                 .sample(40_000, "a/smoke-2", 1, "")
                 .sample(50_000, "a/smoke-1", 0, "")
                 .sample(60_000, "a/smoke-3", 1, "");
 
-        assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
+        CompletableFuture<List<String>> early = stage.alarmsAt(80_000);
+        CompletableFuture<List<String>> late = stage.fault("at: 70s, do: kill, target: leader a, for: 5s").alarmsAt(240_000);
+
+        assertThat(stage.play(250).attempts("purge")).extracting(Played::story).containsExactly("committed", "may be a repeat [a/smoke-2]");
+        assertThat(early.join()).doesNotContain("repeat purge");
+        assertThat(late.join()).containsExactly("repeat purge");
     }
 
     @Test
-    @KnownBug(name = "handover-before-a-firing-is-also-missed", failsWith = "the records beside its commit")
+    void aSecondFireSoonAfterTheFirstIsInNoDoubtIfEveryDetectorAnswers() {
+        Stage stage = threeDetectors().sample(20_000, "a/smoke-1", 0, "").sample(22_000, "a/smoke-3", 1, "");
+
+        assertThat(stage.play(60).attempts("purge")).extracting(Played::story).containsExactly("committed", "committed");
+    }
+
+    @Test
     void aMatchThatPassedOnInAnOutageBeforeItFiredIsNotMissedToo() {
         Played played = threeDetectors()
                 .fault("at: 5s, do: jam, target: device a/smoke-1, for: 55s")
@@ -207,15 +216,17 @@ class LateReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"when, 55, 2", "when for 4s, 55, 2", "when, 45, 1", "when for 4s, 45, 1"})
-    void aFireThatBeganAfterAnUnheardEndFiresOnceThatIsHeard(String when, int fromS, int matches) {
+    @CsvSource({"when, 55", "when for 4s, 55", "when, 45", "when for 4s, 45"})
+    void aFireBehindACutOffCarrierFiresInDoubtAndIsARepeatOnlyIfTheyOverlapped(String when, int fromS) {
         Stage stage = threeDetectors(when)
                 .fault("at: 30s, do: jam, target: device a/smoke-1, for: 55s")
                 .sample(50_000, "a/smoke-1", 0, "")
                 .sample(fromS * 1000L, "a/smoke-2", 1, "")
                 .fault("at: 70s, do: kill, target: leader a, for: 5s");
+        CompletableFuture<List<String>> standing = stage.alarmsAt(240_000);
 
-        assertOutcome(stage, Collections.nCopies(matches, null), List.of());
+        assertThat(stage.play(250).attempts("purge")).extracting(Played::story).containsExactly("committed", "may be a repeat [a/smoke-1]");
+        assertThat(standing.join()).isEqualTo(fromS < 50 ? List.of("repeat purge") : List.of());
     }
 
     @Test
@@ -310,9 +321,8 @@ class LateReadingsTest {
     }
 
     @Test
-    @KnownBug(name = "late-flicker-loses-a-when-for-match", failsWith = "its attempts")
-    void andIfTheOtherDetectorStaysClear() {
-        Played played = threeDetectors("when for 60s")
+    void aTimerRunsOnThroughAFlickerThatIsHeardAfterTheOtherDetectorHasCleared() {
+Played played = threeDetectors("when for 60s")
                 .sample(12_000, "a/smoke-2", 1, "")
                 .fault("at: 18s, do: jam, target: device a/smoke-1, for: 22s")
                 .sample(20_000, "a/smoke-1", 0, "")

@@ -22,6 +22,15 @@ record Played(Scenario scenario, RunRecord record) {
                 .toList();
     }
 
+    /** An attempt's outcome or reason, with any doubt and who was unheard. */
+    static String story(Attempt attempt) {
+        Attempt.Doubt doubt = attempt.doubt();
+        if (doubt.mayBeRepeat() || doubt.mayHaveMissed()) {
+            return (doubt.mayBeRepeat() ? "may be a repeat " : "may have missed ") + doubt.unheard();
+        }
+        return attempt.committed() ? "committed" : String.valueOf(attempt.reason());
+    }
+
     Attempt result(String key) {
         return record.transactions().stream()
                 .filter(attempt -> key.equals(attempt.key()))

@@ -120,8 +120,27 @@ class TimedMissTest {
         Stage stage = acrossABlackout(SMOKE, 6);
         CompletableFuture<List<String>> texts = stage.alarmTextsAt(140_000, "missed");
 
-        assertThat(stage.play(150).attempts("purge")).isEmpty();
+        assertThat(stage.play(150).attempts("purge")).extracting(Played::story).containsExactly("may have missed []");
         assertThat(texts.join()).singleElement().asString().contains("may have missed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"safety", "manual", "normal", "comfort"})
+    void aMissedMatchOfARuleWithAnAlarmLineRaisesAnAlarmAtAnyPriority(String priority) {
+        String rule = "rule %1$s; priority %2$s; when for 1m; rd a/%1$s (\"v\", > 8); do; alarm \"too warm\"; end";
+        Stage stage = new Stage(folder)
+                .device("a/warm", "sensor", "4")
+                .device("a/cold", "sensor", "4")
+                .rules(rule.formatted("warm", priority))
+                .rules(rule.formatted("cold", priority))
+                .fault("at: 20s, do: kill, target: gateway a/gw, for: 120s")
+                .sample(30_000, "a/warm", 15, "")
+                .sample(30_000, "a/cold", 6, "")
+                .sample(100_000, "a/warm", 5, "");
+        CompletableFuture<List<String>> standing = stage.alarmsAt(190_000);
+
+        assertThat(stage.play(200).attempts("warm")).extracting(Played::story).containsExactly("missed");
+        assertThat(standing.join()).containsExactly("missed warm");
     }
 
     private Stage acrossABlackout(String lines, int seconds) {
