@@ -78,7 +78,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         } else if (mark != null && current != null && timeline.isHead(current)) {
             timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
         }
-        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null) {
+        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null && (logsWhole || commitIn(current) == null)) {
             boolean isDated = mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
             long atUs = isDated ? mark.getFiredSteadyUs() : timeline.newestStepUs(current, track -> true);
             served(mark.toBuilder().setFiredSteadyUs(atUs).build());

@@ -268,8 +268,17 @@ final class Verdicts {
 
     private void tellOfRepeats(Match match) {
         NavigableSet<Long> firsts = history.firstsIn(match);
-        if (firsts.size() > 1
-                && takeovers.open().stream().noneMatch(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())) {
+        if (firsts.size() < 2) {
+            return;
+        }
+        List<Takeover> doubts = takeovers.open().stream()
+                .filter(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())
+                .toList();
+        // A carrier that has just sent its backlog has yet to say that there is no more.
+        doubts.stream()
+                .filter(doubt -> doubt.carriers().stream().anyMatch(carrier -> trigger.firings.watermarks.hasJustSentABacklog(carrier.bag())))
+                .forEach(doubt -> inquiries.awaitsCarrier(doubt, false));
+        if (doubts.isEmpty()) {
             failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
             firsts.headSet(firsts.last()).clear();
             history.touch();

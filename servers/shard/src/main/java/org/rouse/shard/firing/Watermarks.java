@@ -104,6 +104,11 @@ public final class Watermarks {
         }
     }
 
+    boolean hasJustSentABacklog(String bag) {
+        Hearing hearing = hearings.get(bag);
+        return hearing != null && tenure.steadyUs() - hearing.backlogUs < BACKLOG_ENDS_US + 3 * ASK_AGAIN_US;
+    }
+
     /** Whether anything is known to be wrong with the way to the bag. */
     boolean isOutOfTouch(String bag) {
         DeviceSpec device = tenure.plan().devices().get(bag);
