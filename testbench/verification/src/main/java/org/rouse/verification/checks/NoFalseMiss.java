@@ -9,7 +9,6 @@ import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
-import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
@@ -72,21 +71,13 @@ final class NoFalseMiss {
     }
 
     private void addStates() {
-        List<Commit> commits = history.firings(rule);
-        int next = 0;
-        for (Stretch real : matches.real(null).possible()) {
-            int served = 0;
-            long endUs = real.end() == null ? Spans.FOREVER_US : real.end().atUs();
-            for (; next < commits.size(); next++) {
-                long seenUs = Witness.of(history, rule, commits.get(next)).fromUs();
-                if (seenUs >= endUs) {
-                    break;
-                }
-                served += seenUs >= real.begin().atUs() ? 1 : 0;
-            }
+        List<Stretch> stretches = matches.real(null).possible();
+        int[] commits = Witness.commitsIn(stretches, history, rule);
+        for (int index = 0; index < stretches.size(); index++) {
+            Stretch real = stretches.get(index);
             List<Long> endsUs = lasted(real) ? endsUs(real) : List.of();
             // A commit that takes a tuple ends its own match, and the next may begin at once.
-            int spare = Binding.consumes(rule) ? endsUs.size() : endsUs.size() - served;
+            int spare = Binding.consumes(rule) ? endsUs.size() : endsUs.size() - commits[index];
             openingsUs.addAll(endsUs.subList(0, Math.max(0, spare)));
         }
     }

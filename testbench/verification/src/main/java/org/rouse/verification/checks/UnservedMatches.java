@@ -15,7 +15,6 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
-import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
@@ -85,25 +84,15 @@ final class UnservedMatches {
         Timeline witnessed = matches.witnessed(null);
         List<Stretch> due =
                 witnessed.sure().stream().filter(sure -> lasted(rule, sure)).toList();
-        List<Commit> commits = history.firings(rule);
+        List<Stretch> stretches = due.isEmpty() ? List.of() : matches.real(null).possible();
+        int[] commits = Witness.commitsIn(stretches, history, rule);
         List<Match> unserved = new ArrayList<>();
-        int next = 0;
-        for (Stretch real :
-                due.isEmpty() ? List.<Stretch>of() : matches.real(null).possible()) {
+        for (int index = 0; index < stretches.size(); index++) {
+            Stretch real = stretches.get(index);
             long endUs = real.end() == null ? Spans.FOREVER_US : real.end().atUs();
             List<Stretch> seen =
                     Times.between(due, sure -> sure.begin().atUs(), real.begin().atUs(), endUs - 1);
-            if (seen.isEmpty()) {
-                continue;
-            }
-            while (next < commits.size()
-                    && commits.get(next).decidedUs() < real.begin().atUs() - history.slackUs()) {
-                next++;
-            }
-            if (next < commits.size()
-                    && Witness.of(history, rule, commits.get(next)).fromUs() <= real.latestEndUs()) {
-                next++;
-            } else {
+            if (commits[index] == 0 && !seen.isEmpty()) {
                 unserved.add(match(rule, real, seen.get(0), witnessed));
             }
         }

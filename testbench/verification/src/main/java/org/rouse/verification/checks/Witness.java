@@ -2,16 +2,20 @@ package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
-import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
+import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Stretch;
 
 /**
  * The time in which a commit saw its match, which places it among the rule's matches. Its decision does not: the room may have changed
@@ -30,16 +34,48 @@ record Witness(long fromUs, long votedUs) {
             RecordedOp op = binding.ops().get(index);
             BagHistory bag = op == null ? null : history.bag(op.bag());
             if (op != null && bag != null) {
-                CommittedPart part = history.part(commit.attempt().txn(), op.bag());
-                long lockedUs = part == null || part.lock() == null
-                        ? commit.begunUs()
-                        : part.lock().taken().atUs();
-                votedUs = Math.min(votedUs, lockedUs);
-                boolean none = followed.when().get(index).is(Line.Verb.NONE);
-                fromUs = Math.max(fromUs, none ? lockedUs : cameUs(history, bag, op));
+                long vouchedUs = vouchedUs(history, commit, bag);
+                votedUs = Math.min(votedUs, vouchedUs);
+                boolean absent = op.verb() == RecordedOp.Verb.NONE;
+                long sinceUs = !absent
+                        ? cameUs(history, bag, op)
+                        : bag.device() != null ? vouchedUs : emptiedUs(bag, history.pattern(op), commit);
+                fromUs = Math.max(fromUs, sinceUs);
             }
         }
         return new Witness(fromUs, Math.min(votedUs, commit.decidedUs()));
+    }
+
+    /** How many of the rule's commits each stretch has. One that saw its lines just as they ended goes to the stretch before. */
+    static int[] commitsIn(List<Stretch> stretches, History history, Rule rule) {
+        int[] commits = new int[stretches.size()];
+        for (Commit commit : history.firings(rule)) {
+            long seenUs = of(history, rule, commit).fromUs();
+            int begun = Times.countUpTo(stretches, stretch -> stretch.begin().atUs(), seenUs);
+            if (begun > 0) {
+                commits[begun - 1]++;
+            }
+        }
+        return commits;
+    }
+
+    /** A store bag is checked at the decision itself. */
+    private static long vouchedUs(History history, Commit commit, BagHistory bag) {
+        CommittedPart part = history.part(commit.attempt().txn(), bag.name());
+        if (part == null) {
+            return commit.decidedUs();
+        }
+        return part.lock() == null ? commit.begunUs() : part.lock().taken().atUs();
+    }
+
+    private static long emptiedUs(BagHistory bag, Pattern pattern, Commit commit) {
+        return bag.lives().stream()
+                .filter(life -> pattern.fits(life.tuple()))
+                .flatMap(life -> Stream.ofNullable(life.remover()))
+                .filter(remover -> remover.index() < commit.index())
+                .mapToLong(Commit::decidedUs)
+                .max()
+                .orElse(-Spans.FOREVER_US);
     }
 
     private static long cameUs(History history, BagHistory bag, RecordedOp op) {
