@@ -3,6 +3,7 @@ package org.rouse.verification;
 import static org.rouse.verification.Story.CO2;
 import static org.rouse.verification.Story.READER;
 import static org.rouse.verification.Story.tuple;
+import static org.rouse.verification.checks.Check.NO_FALSE_MISS;
 import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
 
 import java.util.List;
@@ -74,6 +75,25 @@ class SilentMissTest {
                 .rule("call")
                 .abort("missed");
         story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void aMissedMatchOfARuleWithAnAlarmLineNeedsAnAlarmAtAnyPriority() {
+        Story story = new Story(Story.PURGE.replace("end", "alarm \"stale air\"\nend"));
+        readings(story, 50_000, 600, 1500, 600);
+        story.txn(50_000).rule("purge").abort("missed");
+        story.breaks(NO_SILENT_MISS, "no alarm");
+    }
+
+    @Test
+    void anEventIsMissedOnceAndNotAfterItsRuleHasTakenIt() {
+        Story story = new Story(CALL);
+        Entry taken = story.publish(1_000, READER, tuple("badge", 7));
+        story.txn(1_100).rule("call").get(READER, taken).commit();
+        story.publish(2_000, READER, tuple("badge", 8));
+        story.txn(80_000).rule("call").abort("missed");
+        story.passes(NO_FALSE_MISS).txn(80_000).rule("call").abort("missed");
+        story.breaks(NO_FALSE_MISS, "no match");
     }
 
     @Test

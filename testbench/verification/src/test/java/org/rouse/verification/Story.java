@@ -83,6 +83,7 @@ final class Story {
     private final Map<String, Long> numbers = new HashMap<>();
     private Settings settings = Settings.of(1, Duration.ZERO, Duration.ofSeconds(200));
     private String protocol = "wake-aware";
+    private double loss = 0.1;
     private double endMs = 205_000;
     private long nextId = 1000;
 
@@ -128,6 +129,11 @@ final class Story {
 
     Story with(UnaryOperator<Settings> change) {
         settings = change.apply(settings);
+        return this;
+    }
+
+    Story lossless() {
+        loss = 0;
         return this;
     }
 
@@ -194,7 +200,7 @@ final class Story {
     Scenario scenario() {
         Site site = SiteLoader.load(files);
         Map<String, Link> links = new HashMap<>();
-        site.devices().forEach(device -> links.put(device.name(), new Link(1, 0.1)));
+        site.devices().forEach(device -> links.put(device.name(), new Link(1, loss)));
         return new Scenario(files, site, settings, links, stimuli, requests);
     }
 
@@ -234,6 +240,7 @@ final class Story {
         private double begunMs;
         private @Nullable String rule;
         private @Nullable String key;
+        private Attempt.Doubt doubt = Attempt.Doubt.NONE;
 
         private Txn(String home, double decidedMs) {
             this.id = Attempt.id(home, 1, nextId++);
@@ -248,6 +255,11 @@ final class Story {
 
         Txn key(String name) {
             key = name;
+            return this;
+        }
+
+        Txn doubt(Attempt.Doubt stated) {
+            doubt = stated;
             return this;
         }
 
@@ -279,12 +291,12 @@ final class Story {
         }
 
         Txn commit() {
-            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.COMMITTED, null, null, ops));
+            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.COMMITTED, null, null, ops, null, doubt));
             return playDevices(ops);
         }
 
         Txn abort(String reason) {
-            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.ABORTED, reason, null, List.of()));
+            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.ABORTED, reason, null, List.of(), null, doubt));
             return playDevices(List.of());
         }
 

@@ -1,0 +1,159 @@
+package org.rouse.verification;
+
+import static org.rouse.verification.Ward.BOTH;
+import static org.rouse.verification.Ward.EITHER;
+import static org.rouse.verification.Ward.ONE;
+import static org.rouse.verification.Ward.TWO;
+import static org.rouse.verification.checks.Check.HONEST_DOUBT;
+import static org.rouse.verification.checks.Check.MATCH_TIMING;
+import static org.rouse.verification.checks.Check.NO_FALSE_MISS;
+import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
+import static org.rouse.verification.checks.Check.ONCE_A_MATCH;
+
+import org.junit.jupiter.api.Test;
+import org.rouse.record.FaultLine.Target;
+
+/** Legal and illegal records of histories with faults, for the checks that judge a rule by its room. */
+class RoomTruthTest {
+    @Test
+    void aSecondCommitForAMatchThatAJammedDetectorCarriedMustSayThatItMayBeARepeat() {
+        lateHandover().commits(60.1, ONE).breaks(ONCE_A_MATCH, "twice");
+        lateHandover().mayRepeat(60.1, ONE, TWO).isLegal();
+    }
+
+    @Test
+    void onlyASafetyRuleMayFirePastACarrierThatIsMerelySilent() {
+        silentCarrier("priority safety; ").mayRepeat(41, TWO, ONE).isLegal();
+        silentCarrier("").mayRepeat(41, TWO, ONE).breaks(ONCE_A_MATCH, "twice");
+        silentCarrier("").mayHaveMissed(55, ONE).isLegal();
+    }
+
+    @Test
+    void aBreakTooShortForTwoClocksToTellMayBeOneMatchOrTwo() {
+        handover(0.3).isLegal().commits(30.4, TWO).isLegal();
+        handover(3).breaks(NO_SILENT_MISS, "no attempt").commits(33.1, TWO).isLegal();
+        handover(-3).isLegal().commits(31, TWO).breaks(ONCE_A_MATCH, "twice");
+    }
+
+    @Test
+    void aFireAfterADetectorDiedShowingSmokeNeedsACommitOrARecord() {
+        deadDetector("").breaks(NO_SILENT_MISS, "no attempt").mayHaveMissed(115, ONE).isLegal();
+        deadDetector("priority safety; ").mayRepeat(101, TWO, ONE).isLegal();
+    }
+
+    @Test
+    void aMatchThatNoSensorHadPowerToSeeIsOwedNothing() {
+        new Ward("when; " + EITHER).dies(5, ONE).unseen(10, ONE, 1).unseen(30, ONE, 0).isLegal();
+    }
+
+    @Test
+    void twoMatchesInOneOutageOfAllCoordinatorsNeedARecordEach() {
+        Ward ward = new Ward("when; " + BOTH).shows(5, ONE, 1);
+        for (int number = 1; number <= 3; number++) {
+            ward.story.fault(8_000, 60_000, "kill", Target.COORDINATOR, "coordinator-" + number);
+        }
+        ward.shows(10, TWO, 1, 61).shows(20, TWO, 0, 61).shows(30, TWO, 1, 61).shows(40, TWO, 0, 61);
+        ward.missed(61.1).breaks(NO_SILENT_MISS, "no attempt").missed(61.1).isLegal();
+        ward.missed(61.2).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
+    void readingsThatOnlyArrivedTogetherAreNoMissedMatch() {
+        Ward ward = new Ward("when; " + BOTH).jam(8, 50, ONE).jam(8, 50, TWO);
+        ward.shows(10, ONE, 1, 51).shows(20, ONE, 0, 53).shows(25, TWO, 1, 52).shows(35, TWO, 0, 52);
+        ward.isLegal().missed(52.1).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
+    void aMatchShorterThanItsTimerIsNotMissed() {
+        Ward ward = new Ward("when for 12s; " + BOTH).shows(5, ONE, 1).jam(8, 50, TWO);
+        ward.shows(10, TWO, 1, 51).shows(18, TWO, 0, 51).isLegal().missed(51.1).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
+    void aRecordThatALaterCommitTakesBackIsFalse() {
+        Ward ward = new Ward("when; " + EITHER).jam(5, 60, ONE).jam(5, 62, TWO);
+        ward.shows(10, ONE, 1, 61).shows(50, ONE, 0, 61).shows(40, TWO, 1, 63);
+        ward.commits(63.1, TWO).shows(100, TWO, 0).isLegal().missed(61.1).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
+    void aMatchThatStillLastsIsNotMissedYet() {
+        Ward ward = new Ward("when; " + BOTH).shows(5, ONE, 1).shows(10, TWO, 1).shows(50, TWO, 0);
+        ward.missed(30).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
+    void aTimerThatAJammedDetectorOnlySeemedToCarryIsEarly() {
+        Ward ward = new Ward("when for 60s; " + EITHER).jam(18, 90, ONE);
+        ward.shows(10, ONE, 1).shows(20, ONE, 0, 91).shows(30, TWO, 1);
+        ward.commits(70.1, TWO).breaks(MATCH_TIMING, "in the room for only 40100 ms");
+    }
+
+    @Test
+    void alternativesThatTakeTurnsCarryATimer() {
+        Ward ward = new Ward("when for 60s; " + EITHER);
+        ward.shows(10, ONE, 1).shows(30, TWO, 1).shows(40, ONE, 0).commits(70.1, TWO).isLegal();
+    }
+
+    @Test
+    void aDoubtMustNameADeviceOfTheRuleThatReallyWasUnheard() {
+        silentCarrier("").mayHaveMissed(55, TWO).breaks(HONEST_DOUBT, "nothing kept it from being heard");
+        silentCarrier("").mayHaveMissed(55, Story.FAN).breaks(HONEST_DOUBT, "does not read");
+        silentCarrier("").mayHaveMissed(55).breaks(HONEST_DOUBT, "names nobody");
+    }
+
+    @Test
+    void aSilenceThatWasOverLongBeforeExcusesNoDoubt() {
+        Ward ward = new Ward("when; " + BOTH).jam(5, 10, ONE).shows(100, TWO, 1).shows(110, TWO, 0);
+        ward.mayHaveMissed(125, ONE).breaks(HONEST_DOUBT, "nothing kept it from being heard");
+    }
+
+    @Test
+    void aSilentDeviceExcusesNoDoubtThatTheOthersSettle() {
+        new Ward("when; " + BOTH).jam(5, 90, ONE).mayHaveMissed(50, ONE).breaks(HONEST_DOUBT, "rule one out");
+    }
+
+    @Test
+    void aFirstCommitCannotBeARepeat() {
+        Ward ward = new Ward("priority safety; when; " + EITHER).jam(5, 90, ONE).shows(10, TWO, 1);
+        ward.mayRepeat(10.1, TWO, ONE).breaks(HONEST_DOUBT, "never committed");
+    }
+
+    @Test
+    void aRepeatAlarmNeedsAMatchThatDidCommitTwice() {
+        lateHandover().mayRepeat(60.1, ONE, TWO).alarm("repeat").isLegal();
+        handover(3).commits(33.1, TWO).alarm("repeat").breaks(HONEST_DOUBT, "a match of its own");
+    }
+
+    @Test
+    void anEditedRuleMayFireAgainForTheMatchThatLasts() {
+        Ward ward = new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE).commits(30.1, ONE);
+        ward.breaks(ONCE_A_MATCH, "twice").story.fault(30_000, 30_050, "edit", Target.RULE, "smoke");
+        ward.isLegal();
+    }
+
+    /** The first detector clears at 50 s and fits again at 60 s. The second has fitted since 40 s, unheard. */
+    private static Ward lateHandover() {
+        Ward ward = new Ward("when; " + EITHER).jam(30, 85, TWO).shows(10, ONE, 1).commits(10.1, ONE);
+        return ward.shows(40, TWO, 1, 86).shows(50, ONE, 0).shows(60, ONE, 1);
+    }
+
+    /** The first detector has fired and is jammed, when the second comes to fit at 40 s. */
+    private static Ward silentCarrier(String options) {
+        Ward ward = new Ward(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        return ward.jam(20, 90, ONE).shows(40, TWO, 1);
+    }
+
+    /** The first detector has fired and clears at 30 s, so long before the second comes to fit. */
+    private static Ward handover(double gapS) {
+        Ward ward = new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        return ward.shows(30, ONE, 0).shows(30 + gapS, TWO, 1).shows(60, TWO, 0);
+    }
+
+    /** The first detector has fired and dies, its fire goes out, and the second sees another at 100 s. */
+    private static Ward deadDetector(String options) {
+        Ward ward = new Ward(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        return ward.dies(20, ONE).unseen(30, ONE, 0).shows(100, TWO, 1);
+    }
+}
