@@ -13,16 +13,17 @@ import org.rouse.scenario.generation.Conditions;
 import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.verification.history.History;
+import org.rouse.verification.room.Expected;
 
 class JammedCellTest {
     @Test
     void mostOfTheFiringsOfAJammedCellAreServed() {
         History history = play(1_050_502);
 
-        assertThat(history.expected().stream()
+        assertThat(Expected.in(history).stream()
                         .filter(firing -> firing.servedBy() != null)
                         .count())
-                .isGreaterThan(history.expected().size() / 2);
+                .isGreaterThan(Expected.in(history).size() / 2);
     }
 
     @Test
@@ -30,8 +31,8 @@ class JammedCellTest {
         for (long seed : LongStream.concat(LongStream.of(1_050_502), LongStream.rangeClosed(1, 30))
                 .toArray()) {
             History history = play(seed);
-            assertThat(history.expected()).isNotEmpty();
-            assertThat(history.expected().stream()
+            assertThat(Expected.in(history)).isNotEmpty();
+            assertThat(Expected.in(history).stream()
                             .filter(firing -> firing.servedBy() == null)
                             .count())
                     .as("the firings that were not served, with seed %d", seed)
@@ -46,7 +47,7 @@ class JammedCellTest {
         for (long seed = 7_000_086; seed <= 7_000_095; seed++) {
             Scenario scenario = new Conditions(false, radio)
                     .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 52, 88, 0, seed).generate());
-            assertThat(new History(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).expected())
+            assertThat(Expected.in(new History(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))))
                     .as("the firings that were not served")
                     .allMatch(firing -> firing.servedBy() != null);
         }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.DeviceLine.Event;
 import org.rouse.record.Energy;
@@ -57,6 +59,37 @@ class ReportTest {
         story.line(new RecordLine.Bag(SLOT, List.of(tuple("count", 0))));
         story.line(new RecordLine.Bag(FAN, List.of(tuple("speed", 80))));
         story.line(new RecordLine.Bag(DAMPER, List.of(tuple("position", 100))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1500})
+    void aLaterMatchDoesNotServeAnExpectedFiringThatNeverHappened(int ppm) {
+        Story unserved = new Story(Story.PURGE);
+        unserved.ppm(15_000, ppm, "purge");
+        unserved.ppm(20_000, 400);
+        unserved.purge(25_100, unserved.ppm(25_000, 1500)).commit();
+
+        assertThat(unserved.report().json().at("/served").asInt()).isZero();
+    }
+
+    @Test
+    void anExpectedEventIsServedOnlyByTheCommitThatTookIt() {
+        Story door = new Story(
+                "rule admit; when; get a/door/reader (\"badge\", _); rd a/lab/co2 (\"ppm\", > 1000); do; put b/notes (1); end");
+        Entry first = door.publish(1_000, Story.READER, tuple("badge", 1), "admit");
+        Entry second = door.publish(2_000, Story.READER, tuple("badge", 2), "admit");
+        door.publish(3_000, Story.READER, tuple("badge", 3), "admit");
+        Entry unexpected = door.publish(4_000, Story.READER, tuple("badge", 4));
+        Entry high = door.ppm(5_000, 1500);
+        for (Entry badge : List.of(first, second, unexpected)) {
+            door.txn(5_100 - badge.id())
+                    .rule("admit")
+                    .get(Story.READER, badge)
+                    .rd(CO2, high, "(\"ppm\", > 1000)")
+                    .commit();
+        }
+
+        assertThat(door.report().json().at("/served").asInt()).isEqualTo(2);
     }
 
     @Test

@@ -37,13 +37,20 @@ class RoomTruthTest {
 
     @Test
     void aFireAfterADetectorDiedShowingSmokeNeedsACommitOrARecord() {
-        deadDetector("").breaks(NO_SILENT_MISS, "no attempt").mayHaveMissed(115, ONE).isLegal();
+        deadDetector("")
+                .breaks(NO_SILENT_MISS, "no attempt")
+                .mayHaveMissed(115, ONE)
+                .isLegal();
         deadDetector("priority safety; ").mayRepeat(101, TWO, ONE).isLegal();
     }
 
     @Test
     void aMatchThatNoSensorHadPowerToSeeIsOwedNothing() {
-        new Ward("when; " + EITHER).dies(5, ONE).unseen(10, ONE, 1).unseen(30, ONE, 0).isLegal();
+        new Ward("when; " + EITHER)
+                .dies(5, ONE)
+                .unseen(10, ONE, 1)
+                .unseen(30, ONE, 0)
+                .isLegal();
     }
 
     @Test
@@ -93,7 +100,11 @@ class RoomTruthTest {
     @Test
     void alternativesThatTakeTurnsCarryATimer() {
         Ward ward = new Ward("when for 60s; " + EITHER);
-        ward.shows(10, ONE, 1).shows(30, TWO, 1).shows(40, ONE, 0).commits(70.1, TWO).isLegal();
+        ward.shows(10, ONE, 1)
+                .shows(30, TWO, 1)
+                .shows(40, ONE, 0)
+                .commits(70.1, TWO)
+                .isLegal();
     }
 
     @Test
@@ -128,14 +139,16 @@ class RoomTruthTest {
 
     @Test
     void anEditedRuleMayFireAgainForTheMatchThatLasts() {
-        Ward ward = new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE).commits(30.1, ONE);
+        Ward ward =
+                new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE).commits(30.1, ONE);
         ward.breaks(ONCE_A_MATCH, "twice").story.fault(30_000, 30_050, "edit", Target.RULE, "smoke");
         ward.isLegal();
     }
 
     /** The first detector clears at 50 s and fits again at 60 s. The second has fitted since 40 s, unheard. */
     private static Ward lateHandover() {
-        Ward ward = new Ward("when; " + EITHER).jam(30, 85, TWO).shows(10, ONE, 1).commits(10.1, ONE);
+        Ward ward =
+                new Ward("when; " + EITHER).jam(30, 85, TWO).shows(10, ONE, 1).commits(10.1, ONE);
         return ward.shows(40, TWO, 1, 86).shows(50, ONE, 0).shows(60, ONE, 1);
     }
 

@@ -291,12 +291,14 @@ final class Story {
         }
 
         Txn commit() {
-            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.COMMITTED, null, null, ops, null, doubt));
+            line(new Attempt(
+                    id, rule, key, us(begunMs), us(decidedMs), Outcome.COMMITTED, null, null, ops, null, doubt));
             return playDevices(ops);
         }
 
         Txn abort(String reason) {
-            line(new Attempt(id, rule, key, us(begunMs), us(decidedMs), Outcome.ABORTED, reason, null, List.of(), null, doubt));
+            line(new Attempt(
+                    id, rule, key, us(begunMs), us(decidedMs), Outcome.ABORTED, reason, null, List.of(), null, doubt));
             return playDevices(List.of());
         }
 

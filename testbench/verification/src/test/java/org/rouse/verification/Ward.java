@@ -47,8 +47,8 @@ final class Ward {
         Entry reading = story.publish(atS * 1000, detector, tuple("v", value));
         story.line(new RecordLine.ShownSample(us(loggedS * 1000), detector, reading.id()));
         if (value > 0) {
- readings.put(detector, reading);
-}
+            readings.put(detector, reading);
+        }
         return this;
     }
 

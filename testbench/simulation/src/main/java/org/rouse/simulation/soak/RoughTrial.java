@@ -22,9 +22,9 @@ import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.tuples.BatteryRation;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /**
  * What a rough seed picks: a crowded cell, a wide or shared rule, a burst of changes or a long outage, at a size and on a
@@ -66,8 +66,9 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
 
     /** What is demanded beyond the promises: every rule keeps up, and one that rests between firings is not starved. */
     List<String> doubts(History history) {
-        Stream<String> late = history.expected().stream()
-                .filter(firing -> !isServedInTime(history, firing))
+        List<Expected> expected = Expected.in(history);
+        Stream<String> late = expected.stream()
+                .filter(firing -> !isServedInTime(history, expected, firing))
                 .map(firing -> "slow-recovery: " + firing.rule().name() + " had not served row "
                         + firing.stimulus().row() + " of stimuli.csv "
                         + recovery().toSeconds() + " s after it could");
@@ -86,12 +87,12 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
         };
     }
 
-    private boolean isServedInTime(History history, Expected firing) {
+    private boolean isServedInTime(History history, List<Expected> expected, Expected firing) {
         long healedUs = healedUs(history.scenario().settings().faults());
         long dueUs = Math.max(firing.stimulus().atUs(), healedUs) + Times.micros(recovery());
         long slowedUs = dueUs + Times.micros(SLOWED_PAUSE);
-        return isServedBy(history, firing, dueUs)
-                || (isRationed(history, firing) && isServedBy(history, firing, slowedUs));
+        return isServedBy(history, expected, firing, dueUs)
+                || (isRationed(history, firing) && isServedBy(history, expected, firing, slowedUs));
     }
 
     /** Whether, by the hardware's last meter before the change, one of the rule's devices had spent enough to be slowed. */
@@ -122,10 +123,10 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
     }
 
     /** A later reading stands in for an earlier one. Each event needs its own firing. */
-    private static boolean isServedBy(History history, Expected firing, long dueUs) {
+    private static boolean isServedBy(History history, List<Expected> expected, Expected firing, long dueUs) {
         return isServedBy(firing, dueUs)
                 || (!isEvent(history, firing)
-                        && history.expected().stream()
+                        && expected.stream()
                                 .filter(later ->
                                         later.rule().name().equals(firing.rule().name()))
                                 .anyMatch(later -> later.stimulus().row()

@@ -7,9 +7,9 @@ import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.simulation.Simulation;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.report.Report;
+import org.rouse.verification.room.Expected;
 
 /** What some runs of one tuning on one course gave. Waits are in ms, and sorted. */
 final class Score {
@@ -32,7 +32,7 @@ final class Score {
         History history = new History(scenario, record);
         var report = new Report(history, List.of()).json();
         return new Score(
-                history.expected().stream()
+                Expected.in(history).stream()
                         .mapToLong(Expected::waitUs)
                         .mapToDouble(us -> Math.min(ENDLESS_MS, us / 1e3))
                         .toArray(),

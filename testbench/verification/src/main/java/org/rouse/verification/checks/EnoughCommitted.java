@@ -7,10 +7,10 @@ import java.util.Set;
 import org.rouse.record.Attempt;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Settings;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /**
  * A system that commits nothing keeps every other promise. So half of the expected firings that no fault stood in the
@@ -31,7 +31,7 @@ final class EnoughCommitted {
         Set<String> strained = BatteryBound.strained(history);
         int due = 0;
         int served = 0;
-        for (Expected expected : history.expected()) {
+        for (Expected expected : Expected.in(history)) {
             Rule rule = expected.rule();
             Spans inTheWay = obstacles.computeIfAbsent(
                     rule.name(), name -> history.outages().preventing(history.devicesOf(rule.lines())));

@@ -53,7 +53,6 @@ public final class History {
     private final Map<String, BagHistory> bags = new LinkedHashMap<>();
     private final Map<Integer, Stimulus> stimuli = new HashMap<>();
     private final Map<String, Pattern> patterns = new ConcurrentHashMap<>();
-    private @Nullable List<Expected> expected;
 
     /** Throws {@link BadRecordException} if the record is not of this scenario's site. */
     public History(Scenario scenario, RunRecord record) {
@@ -90,13 +89,6 @@ public final class History {
     /** A parallel stream if the record is large. Small ones come from seeded runs, which fill the cores themselves. */
     public <T> Stream<T> spread(Collection<T> items) {
         return commits.size() > LARGE_COMMITS ? items.parallelStream() : items.stream();
-    }
-
-    public synchronized List<Expected> expected() {
-        if (expected == null) {
-            expected = Expected.in(this);
-        }
-        return expected;
     }
 
     public Scenario scenario() {

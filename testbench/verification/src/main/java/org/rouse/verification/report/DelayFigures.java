@@ -18,10 +18,10 @@ import org.rouse.verification.checks.Votes;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /** The figures about how long transactions, locks, samples and timers took. */
 final class DelayFigures {

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /** Lengths of time, some of which may be endless. Percentiles are by nearest rank, so each is a value that occurred. */
 final class Distribution {

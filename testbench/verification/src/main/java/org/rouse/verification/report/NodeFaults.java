@@ -23,9 +23,9 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.verification.history.DeviceHistory;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /**
  * What one fault of a coordinator or a gateway cost. The firings that it <em>hit</em> use a building whose leader changed,
@@ -49,7 +49,7 @@ final class NodeFaults {
         this.json = json;
     }
 
-    static void write(History history, ArrayNode json) {
+    static void write(History history, List<Expected> expected, ArrayNode json) {
         List<FaultLine> faults = history.record().faults().stream()
                 .filter(fault -> !fault.healed()
                         && (fault.target() == FaultLine.Target.COORDINATOR
@@ -59,21 +59,20 @@ final class NodeFaults {
         if (faults.isEmpty()) {
             return;
         }
-        List<Expected> calm = history.expected().stream()
+        List<Expected> calm = expected.stream()
                 .filter(firing -> faults.stream().noneMatch(fault -> isNear(fault, atUs(firing))))
                 .toList();
-        faults.forEach(fault -> new NodeFaults(history, fault, json.addObject()).write(calm));
+        faults.forEach(fault -> new NodeFaults(history, fault, json.addObject()).write(expected, calm));
     }
 
-    private void write(List<Expected> calm) {
+    private void write(List<Expected> expected, List<Expected> calm) {
         json.put("t", fault.atUs() / 1000.0).put("do", fault.action()).put("name", fault.name());
         Predicate<Rule> hits = fault.target() == FaultLine.Target.GATEWAY ? writeCell() : writeBuildings();
         Map<String, Boolean> hitByRule = new HashMap<>();
         Predicate<Expected> isHit =
                 firing -> hitByRule.computeIfAbsent(firing.rule().name(), name -> hits.test(firing.rule()));
-        Map<Boolean, List<Expected>> near = history.expected().stream()
-                .filter(firing -> isNear(fault, atUs(firing)))
-                .collect(partitioningBy(isHit));
+        Map<Boolean, List<Expected>> near =
+                expected.stream().filter(firing -> isNear(fault, atUs(firing))).collect(partitioningBy(isHit));
         List<Expected> hit = near.getOrDefault(true, List.of());
         WaitFigures.waits(hit).writeTo(json.putObject("hit_wait_ms"));
         json.put(

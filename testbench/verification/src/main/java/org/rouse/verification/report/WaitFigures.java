@@ -12,9 +12,9 @@ import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
 import org.rouse.record.Attempt;
-import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
 
 /** The figures about expected firings. */
 final class WaitFigures {
@@ -23,7 +23,7 @@ final class WaitFigures {
     private WaitFigures() {}
 
     static void write(History history, ObjectNode json) {
-        List<Expected> expected = history.expected();
+        List<Expected> expected = Expected.in(history);
         json.put("expected", expected.size());
         json.put(
                 "served",
@@ -37,7 +37,7 @@ final class WaitFigures {
         writeWorstCell(history, expected, json);
         writeWorstStretch(expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
-        NodeFaults.write(history, json.putArray("node_faults"));
+        NodeFaults.write(history, expected, json.putArray("node_faults"));
     }
 
     /** A firing belongs to the cell of the device that set it off. */

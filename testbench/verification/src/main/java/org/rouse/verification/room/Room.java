@@ -79,6 +79,13 @@ public final class Room {
                 this, when, event, when.sources().size() > 1 || !rule.dwell().isZero());
     }
 
+    /** What the sensors alone say of any rule's {@code when}. Its other bags are free to hold anything. */
+    Timeline sensed(Rule rule) {
+        return new Timeline(
+                new When(rule.when(), Set.of(), history),
+                source -> source.is(Point.Role.SENSOR) ? real(source) : List.of(Step.first(null)));
+    }
+
     /** When the shard showed what this line published, or {@link Spans#FOREVER_US}. */
     public long shownUs(DeviceLine publish) {
         return shownUs.getOrDefault(new Id(publish.device(), publish.id()), Spans.FOREVER_US);

@@ -1,6 +1,7 @@
-package org.rouse.verification.history;
+package org.rouse.verification.room;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,11 +9,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Stimulus;
+import org.rouse.site.Point;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.Times;
 
 /** One firing that {@code expects} names after the warm-up, and the commit that served it if one did. */
 public record Expected(
@@ -23,8 +30,9 @@ public record Expected(
     private static final Comparator<Stimulus> IN_ORDER =
             comparingLong(Stimulus::atUs).thenComparingInt(Stimulus::row);
 
-    /** One commit serves one row: the latest expected one that is no later than the newest row that it read or took. */
-    static List<Expected> in(History history) {
+    /** One commit serves one row: one that it read or took, or else the latest before those, if its match has lasted since then. */
+    public static List<Expected> in(History history) {
+        Room room = new Room(history);
         Map<String, List<Stimulus>> rows = new HashMap<>();
         for (Stimulus stimulus : history.scenario().stimuli()) {
             stimulus.expects().forEach(rule -> rows.computeIfAbsent(rule, name -> new ArrayList<>())
@@ -35,8 +43,10 @@ public record Expected(
         for (Rule rule : history.scenario().site().rules()) {
             List<Stimulus> ofRule = rows.getOrDefault(rule.name(), List.of());
             @Nullable Commit[] servers = new Commit[ofRule.size()];
+            Map<String, Timeline> sensed = new HashMap<>(2);
             for (Commit commit : history.firings(rule)) {
-                int row = rowServed(history, commit, ofRule);
+                int row = rowServed(
+                        history, commit, ofRule, () -> sensed.computeIfAbsent(rule.name(), name -> room.sensed(rule)));
                 if (row >= 0 && servers[row] == null && commit.isFullyApplied()) {
                     servers[row] = commit;
                 }
@@ -72,7 +82,8 @@ public record Expected(
                 .orElse(part.appliedUs());
     }
 
-    private static int rowServed(History history, Commit commit, List<Stimulus> expected) {
+    /** An event's row is served only by the commit that took it. Negative if the commit serves none. */
+    private static int rowServed(History history, Commit commit, List<Stimulus> expected, Supplier<Timeline> sensed) {
         Stimulus newest = null;
         for (CommittedPart part : commit.parts()) {
             for (RecordedOp op : part.ops()) {
@@ -80,6 +91,12 @@ public record Expected(
                         ? part.device().published(op.id())
                         : null;
                 Stimulus seen = published == null ? null : history.stimulus(published.row());
+                int own = seen != null && isEvent(history, seen)
+                        ? Collections.binarySearch(expected, seen, IN_ORDER)
+                        : -1;
+                if (own >= 0) {
+                    return own;
+                }
                 if (seen != null && (newest == null || IN_ORDER.compare(seen, newest) > 0)) {
                     newest = seen;
                 }
@@ -89,6 +106,17 @@ public record Expected(
             return -1;
         }
         int found = Collections.binarySearch(expected, newest, IN_ORDER);
-        return found >= 0 ? found : -found - 2;
+        if (found >= -1) {
+            return found;
+        }
+        Stimulus earlier = expected.get(-found - 2);
+        boolean lasted = !isEvent(history, earlier)
+                && sensed.get().during(earlier.atUs() + history.slackUs(), newest.atUs() - history.slackUs()).stream()
+                        .noneMatch(moment -> moment.truth() == Truth.FALSE);
+        return lasted ? -found - 2 : -1;
+    }
+
+    private static boolean isEvent(History history, Stimulus stimulus) {
+        return requireNonNull(history.device(stimulus.device())).role(stimulus.tuple()) == Point.Role.EVENT;
     }
 }
