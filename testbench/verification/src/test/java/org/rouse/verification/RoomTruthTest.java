@@ -17,8 +17,26 @@ import org.rouse.record.FaultLine.Target;
 class RoomTruthTest {
     @Test
     void aSecondCommitForAMatchThatAJammedDetectorCarriedMustSayThatItMayBeARepeat() {
-        lateHandover().commits(60.1, ONE).breaks(ONCE_A_MATCH, "twice");
-        lateHandover().mayRepeat(60.1, ONE, TWO).isLegal();
+        lateHandover("priority safety; ").commits(60.1, ONE).alarm("repeat").breaks(ONCE_A_MATCH, "twice");
+        lateHandover("priority safety; ").mayRepeat(60.1, ONE, TWO).isLegal();
+    }
+
+    @Test
+    void belowSafetyARepeatThatNobodyCouldForeseeMustRaiseItsAlarm() {
+        lateHandover("")
+                .commits(60.1, ONE)
+                .breaks(ONCE_A_MATCH, "twice")
+                .alarm("repeat")
+                .isLegal();
+        handover(-3).commits(31, TWO).alarm("repeat").breaks(ONCE_A_MATCH, "twice");
+    }
+
+    @Test
+    void aSafetyRuleMayDoubtABreakOnlyUntilItsAlternativesHaveHadTimeToAnswer() {
+        Ward quick =
+                new Ward("priority safety; when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        quick.shows(30, ONE, 0).shows(30.2, ONE, 1).mayRepeat(30.3, ONE, TWO).isLegal();
+        quick.shows(50, ONE, 0).shows(60, ONE, 1).mayRepeat(60.1, ONE, TWO).breaks(HONEST_DOUBT, "nothing kept it");
     }
 
     @Test
@@ -133,7 +151,7 @@ class RoomTruthTest {
 
     @Test
     void aRepeatAlarmNeedsAMatchThatDidCommitTwice() {
-        lateHandover().mayRepeat(60.1, ONE, TWO).alarm("repeat").isLegal();
+        lateHandover("").mayRepeat(60.1, ONE, TWO).alarm("repeat").isLegal();
         handover(3).commits(33.1, TWO).alarm("repeat").breaks(HONEST_DOUBT, "a match of its own");
     }
 
@@ -146,9 +164,11 @@ class RoomTruthTest {
     }
 
     /** The first detector clears at 50 s and fits again at 60 s. The second has fitted since 40 s, unheard. */
-    private static Ward lateHandover() {
-        Ward ward =
-                new Ward("when; " + EITHER).jam(30, 85, TWO).shows(10, ONE, 1).commits(10.1, ONE);
+    private static Ward lateHandover(String options) {
+        Ward ward = new Ward(options + "when; " + EITHER)
+                .jam(30, 85, TWO)
+                .shows(10, ONE, 1)
+                .commits(10.1, ONE);
         return ward.shows(40, TWO, 1, 86).shows(50, ONE, 0).shows(60, ONE, 1);
     }
 

@@ -36,6 +36,7 @@ final class Ward {
     /** {@code head} is the rule's options and {@code when}. */
     Ward(String head) {
         story = new Story("rule smoke; " + head + "; do; put a/lab/fan (\"speed\", 80); end\n", TABLES).lossless();
+        story.line(new RecordLine.Bag(Story.TOKENS, List.of()));
         shows(0, ONE, 0).shows(0, TWO, 0);
     }
 

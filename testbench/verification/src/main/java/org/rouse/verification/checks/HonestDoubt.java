@@ -1,5 +1,7 @@
 package org.rouse.verification.checks;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +9,9 @@ import org.rouse.record.Attempt;
 import org.rouse.record.FaultLine;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Alternatives;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
@@ -26,6 +30,11 @@ import org.rouse.verification.room.Truth;
 final class HonestDoubt {
     /** A record comes so long after its cause at most: the device is heard again, and the others are asked. */
     private static final long RECORDED_WITHIN_US = 45 * Times.SECOND_US;
+
+    private static final long ANSWERS_WITHIN_US = 2 * Times.SECOND_US;
+
+    /** The devices of a rule that has more are asked in their windows. */
+    private static final int MOST_WOKEN = 8;
 
     private final History history;
     private final Findings findings;
@@ -66,7 +75,7 @@ final class HonestDoubt {
             if (rule.when().stream().map(Line::bag).noneMatch(bag::equals)) {
                 return "names " + bag + " as unheard, which its `when` does not read";
             }
-            if (!wasUnheard(bag, fromUs, untilUs)) {
+            if (!wasUnheard(bag, fromUs, untilUs) && !isStillAsked(rule, matches, attempt, bag)) {
                 return "names " + bag + " as unheard, and nothing kept it from being heard";
             }
         }
@@ -133,6 +142,22 @@ final class HonestDoubt {
                         .union(history.outages().ofGateways(device))
                         .union(nodeFaults)
                         .touches(sinceUs, untilUs);
+    }
+
+    /** A {@code safety} rule that matches again just after a break does not wait to hear whether another alternative filled it. */
+    private boolean isStillAsked(Rule rule, @Nullable Matches matches, Attempt attempt, String bag) {
+        if (!attempt.committed() || rule.priority() != Priority.SAFETY || !Alternatives.occurIn(rule.when())) {
+            return false;
+        }
+        DeviceHistory device = history.device(bag);
+        boolean inWindow = device != null && history.devicesOf(rule.when()).size() > MOST_WOKEN;
+        long askingUs = ANSWERS_WITHIN_US
+                + (inWindow ? Times.micros(requireNonNull(device).spec().wakePeriod()) : 0);
+        return matches == null
+                || matches.witnessed(null).after(previousUs(rule, attempt), attempt.decidedUs()).stream()
+                        .anyMatch(moment -> moment.truth() != Truth.TRUE
+                                && Math.max(moment.atUs(), moment.knownUs()) + askingUs
+                                        >= attempt.decidedUs() - Times.micros(rule.dwell()));
     }
 
     private void judgeAlarm(String name) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -26,12 +27,13 @@ import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Moment;
 import org.rouse.verification.room.Room;
 import org.rouse.verification.room.Timeline;
 import org.rouse.verification.room.Truth;
 
 /**
- * Between two commits of a rule its match ended, or a value that {@code do} uses changed, or the second says that it may be a repeat.
+ * Between two commits of a rule its match ended, or a value that {@code do} uses changed, or the repeat is told.
  *
  * <p>The room decides wherever it knows the rule's lines. Any rule is also judged by what its first commit read: if nothing touched that,
  * the shard saw no end, and only a {@code safety} rule may fire on a doubt. A rule with a {@code get} in {@code when} is covered by
@@ -39,6 +41,7 @@ import org.rouse.verification.room.Truth;
  */
 final class OnceAMatch {
     private static final long MINUTE_US = 60 * Times.SECOND_US;
+    private static final long ALARMED_WITHIN_US = 45 * Times.SECOND_US;
 
     private final History history;
     private final Rule rule;
@@ -62,6 +65,7 @@ final class OnceAMatch {
 
     static void check(History history, Findings findings) {
         Room room = new Room(history);
+        KnownAlarms alarms = new KnownAlarms(history);
         for (Rule rule : history.scenario().site().rules()) {
             List<Commit> firings = Binding.consumes(rule) ? List.of() : history.firings(rule);
             Matches matches = firings.size() < 2 ? null : room.matchesOf(rule, Binding.signature(rule));
@@ -69,7 +73,8 @@ final class OnceAMatch {
             for (int next = 1; next < firings.size(); next++) {
                 Commit first = firings.get(next - 1);
                 Commit second = firings.get(next);
-                if (new OnceAMatch(history, rule, first, second).isRepeat(rule, real)) {
+                OnceAMatch pair = new OnceAMatch(history, rule, first, second);
+                if (pair.isRepeat(rule, real) && !(matches != null && pair.isOwnedUpTo(rule, matches, alarms))) {
                     findings.add(rule.name() + " committed twice for one match", first.attempt(), second.attempt());
                 }
             }
@@ -85,6 +90,29 @@ final class OnceAMatch {
             return rule.priority() != Priority.SAFETY && !mayBeTwoMatches();
         }
         return !mayBeTwoMatches() || (real != null && heldThroughout(whole, real));
+    }
+
+    /**
+     * Below {@code safety} a shard wakes nobody to confirm a break, so it cannot know that a reading which fills it is held up. Such a
+     * commit states no doubt, and the {@code repeat} alarm is due once that reading is logged.
+     */
+    private boolean isOwnedUpTo(Rule whole, Matches matches, KnownAlarms alarms) {
+        if (rule.priority() == Priority.SAFETY || !mayBeTwoMatches()) {
+            return false;
+        }
+        List<Moment> told =
+                matches.witnessed(null).during(Witness.of(history, whole, first).fromUs(), untilUs);
+        if (told.stream().anyMatch(moment -> moment.truth() != Truth.TRUE)) {
+            return true;
+        }
+        long knownUs = told.get(told.size() - 1).knownUs();
+        boolean wasLate = knownUs > Witness.of(history, whole, second).votedUs() - Times.SECOND_US / 2
+                || history.outages().disturbing(FaultLine.Target.COORDINATOR).touches(knownUs, untilUs);
+        return wasLate
+                && (knownUs + ALARMED_WITHIN_US > history.closingUs()
+                        || !alarms.answered(second.home())
+                        || alarms.ofKind("repeat").keySet().stream()
+                                .anyMatch(alarm -> alarm.subject().equals(rule.name())));
     }
 
     /** Where several tuples of a store bag fit, a shard may go from one to another and back. */
