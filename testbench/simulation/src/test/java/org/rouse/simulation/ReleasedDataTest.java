@@ -137,13 +137,19 @@ class ReleasedDataTest {
     void holdsStandUntilThoseWhoMadeThemReleaseThem() throws IOException {
         startCoordinators();
         stored.startRadio();
-        assertThat(stored.moves("b1/lab/fan")).containsExactly("(\"speed\", 0)");
+        assertThat(stored.moves("b1/lab/fan"))
+                .as("the stored hold, and the smoke rule's firing for a detector that was without power")
+                .containsExactly("(\"speed\", 0)", "(\"speed\", 0)");
+        assertThat(stored.ask("b1", ShardRequest.newBuilder().setRecall(Recall.newBuilder().setLimit(1000))).getDecisions().getDecisionsList())
+                .filteredOn(Decision::getMayBeRepeat)
+                .extracting(Decision::getRule)
+                .containsExactly("smoke");
         assertThat(stored.moves("b2/hall/valve")).containsExactly("(\"open\", 40)");
 
         stored.sample("b1/lab/smoke", "alarm", Value.of(false));
         assertCommits("b2", Urgency.MANUAL, "release b2/hall/valve (\"open\")");
 
-        assertThat(stored.moves("b1/lab/fan")).containsExactly("(\"speed\", 0)", "(\"speed\", 80)");
+        assertThat(stored.moves("b1/lab/fan")).containsExactly("(\"speed\", 0)", "(\"speed\", 0)", "(\"speed\", 80)");
         assertThat(stored.moves("b2/hall/valve")).containsExactly("(\"open\", 40)", "(\"open\", 0)");
     }
 
