@@ -30,7 +30,7 @@ import org.rouse.shard.state.HealthFacts;
 final class Heartbeats {
     private static final long LOOK_EVERY_US = 500_000;
     /** A gateway goes on seeking for somewhat longer than this. */
-    private static final long ASK_AGAIN_US = 4_000_000;
+    static final long ASK_AGAIN_US = 4_000_000;
 
     /** A wake call costs a device far more than a few tries in its windows. */
     private static final int FREE_WINDOWS = 3;

@@ -1,12 +1,12 @@
 package org.rouse.shard.firing;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import org.rouse.platform.Loop;
 import org.rouse.rules.Priority;
 import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.leading.Tenure;
@@ -19,10 +19,10 @@ import org.rouse.shard.leading.Tenure;
  * </pre>
  */
 final class Inquiries {
-    private static final long LOOK_EVERY_US = 250_000;
-
     /** More wake calls than this for one question would crowd the channel. */
     private static final int MOST_CALLED = 8;
+
+ private static final int FIRST_ASKED = 3;
 
     /** A device that can be called answers within this, unless loss is no longer a likely cause. */
     private static final long CALL_US = 5_000_000;
@@ -43,15 +43,14 @@ final class Inquiries {
     private final Watermarks watermarks;
     private final Runnable review;
     private final boolean isSafety;
-    private final Map<Key, Inquiry> open = new HashMap<>(0);
-    private Loop.@Nullable Timer look;
+    private final Map<Key, Inquiry> open = new LinkedHashMap<>(0);
+    
 
     private enum Subject {
         MISS,
  END,
         TAKEOVER,
-        BREAK
-    }
+        BREAK, REPEAT }
 
     private record Key(Subject subject, long atUs) {}
 
@@ -59,6 +58,14 @@ final class Inquiries {
         long sinceUs;
         long untilUs;
         boolean isWanted;
+        boolean hurries;
+        boolean isGivenUp;
+
+/** It has asked only some of the bags so far. */
+ boolean widens;
+
+        /** The bags that it waits for, each with its watermark at the last review. */
+        final Map<String, Long> heardUs = new LinkedHashMap<>();
     }
 
     Inquiries(Tenure tenure, Watermarks watermarks, Priority priority, Runnable review) {
@@ -89,16 +96,22 @@ final class Inquiries {
         }
     }
 
-    /** Whether some carrier may yet answer. One is enough, so the three that were heard last are asked first. */
+    /** Whether some carrier may yet answer. One is enough, so those that were heard last are asked first. */
     boolean awaitsCarrier(Takeover takeover, boolean hurry) {
         Key key = new Key(Subject.TAKEOVER, takeover.atUs());
         Inquiry asked = open.get(key);
-        List<String> bags = takeover.awaited().stream()
+        List<Track> awaited = takeover.awaited();
+        boolean widens = awaited.size() > FIRST_ASKED && (asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2);
+        List<String> bags = awaited.stream()
                 .sorted(Comparator.comparingLong(Track::watermarkUs).reversed())
                 .map(Track::bag)
-                .limit(asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2 ? 3 : Long.MAX_VALUE)
+                .limit(widens ? FIRST_ASKED : awaited.size())
                 .toList();
-        return !bags.isEmpty() && awaits(key, bags, hurry || isSafety, () -> patienceUs(takeover));
+        if (bags.isEmpty() || !awaits(key, bags, hurry || isSafety, () -> patienceUs(takeover))) {
+            return false;
+        }
+        requireNonNull(open.get(key)).widens = widens;
+        return true;
     }
 
     /**
@@ -120,24 +133,44 @@ final class Inquiries {
         return wereLost ? 0 : CALL_US + 2 * wakePeriodUs(bags, false);
     }
 
-    /** Ends a review. No word of a device sets a rule off unless it changes a bag, so the rule looks again while it waits. */
+    /** Asks again each time that a carrier has sent some of its backlog, since it has yet to say that there is no more. */
+    void askAfterRepeat(Takeover takeover) {
+        List<String> bags = takeover.awaited().stream().map(Track::bag).toList();
+        takeover.awaited().stream()
+                .mapToLong(Track::watermarkUs)
+                .max()
+                .ifPresent(heardUs -> awaits(new Key(Subject.REPEAT, heardUs), bags, false, () -> wakePeriodUs(bags, true) + REACH_US));
+    }
+
+    /** Ends a review. */
     void close() {
-        if (open.isEmpty()) {
-            return;
-        }
-        open.values().removeIf(inquiry -> !inquiry.isWanted);
-        open.values().forEach(inquiry -> inquiry.isWanted = false);
-        stop();
-        if (open.values().stream().anyMatch(inquiry -> tenure.steadyUs() < inquiry.untilUs)) {
-            look = tenure.agenda().after(LOOK_EVERY_US, review);
+        if (!open.isEmpty()) {
+            open.values().removeIf(inquiry -> !inquiry.isWanted);
+            open.values().forEach(inquiry -> inquiry.isWanted = false);
         }
     }
 
     void stop() {
-        if (look != null) {
-            look.cancel();
-            look = null;
+        open.clear();
+    }
+
+    /** Has the rule reviewed if a bag has been heard further, or some time is up. False once there is nothing to wait for. */
+    boolean poll() {
+        boolean waits = false;
+        for (Inquiry inquiry : open.values()) {
+            if (inquiry.isGivenUp) {
+                continue;
+            }
+            waits = true;
+            if (tenure.steadyUs() >= inquiry.untilUs
+                    || inquiry.heardUs.entrySet().stream().anyMatch(bag -> watermarks.of(bag.getKey()) != bag.getValue())
+                    || (inquiry.widens && tenure.steadyUs() - inquiry.sinceUs >= CALL_US / 2)) {
+                review.run();
+            } else {
+                ask(inquiry);
+            }
         }
+        return waits;
     }
 
     private boolean awaits(Key key, List<String> bags, boolean hurry, LongSupplier patienceUs) {
@@ -149,12 +182,24 @@ final class Inquiries {
             return fresh;
         });
         inquiry.isWanted = true;
-        if (nowUs >= inquiry.untilUs) {
+        inquiry.isGivenUp = nowUs >= inquiry.untilUs;
+        if (inquiry.isGivenUp) {
             return false;
         }
-        boolean inEarnest = hurry || inquiry.untilUs - nowUs < REACH_US;
-        bags.forEach(bag -> watermarks.ask(bag, inEarnest));
+        inquiry.hurries = hurry;
+        inquiry.heardUs.clear();
+        bags.forEach(bag -> inquiry.heardUs.put(bag, watermarks.of(bag)));
+        watermarks.poll(this);
+        ask(inquiry);
         return true;
+    }
+
+    /** A leader that has no time for its firings spends none on questions that can wait. */
+    private void ask(Inquiry inquiry) {
+        if (inquiry.hurries || tenure.agenda().unstarted() == 0) {
+            boolean inEarnest = inquiry.hurries || inquiry.untilUs - tenure.steadyUs() < REACH_US;
+            inquiry.heardUs.keySet().forEach(bag -> watermarks.ask(bag, inEarnest));
+        }
     }
 
     /** The longest among these bags' devices, or among those that cannot be called. */

@@ -198,7 +198,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
             }
             moveUp(horizonUs, headBeginUs);
         }
-        if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(track -> track.hasAny(step -> step.watch() == Track.Watch.BLIND)) : !timeline.tracks.isEmpty()) {
+        if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(Track::wasBlind) : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {
             isInTheLog = false;

@@ -231,7 +231,7 @@ final class MatchTrigger extends Trigger {
             waitFor(restUs);
         } else if (mayFire()) {
             isFirst = due.isFirst;
-            unheard = !carriers.isEmpty() ? carriers : bridges.stream().filter(this::isWorthADoubt).toList();
+            unheard = !carriers.isEmpty() ? carriers : bridges.stream().filter(bag -> isWorthADoubt(derived.timeline, bag)).toList();
             start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
@@ -253,8 +253,8 @@ final class MatchTrigger extends Trigger {
     }
 
     /** Only a {@code safety} rule asks its alternatives when a match ends. Another's may be quiet for ten minutes with nothing wrong. */
-    private boolean isWorthADoubt(String bag) {
-        return rule.priority() == Priority.SAFETY || firings.watermarks.isOutOfTouch(bag);
+    private boolean isWorthADoubt(Timeline timeline, String bag) {
+        return rule.priority() == Priority.SAFETY || timeline.tracks.stream().anyMatch(track -> track.bag().equals(bag) && track.wasBlind()) || firings.watermarks.isOutOfTouch(bag);
     }
 
     private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {

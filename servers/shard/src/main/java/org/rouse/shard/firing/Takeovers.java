@@ -103,11 +103,12 @@ final class Takeovers {
         Set<String> unheard = new TreeSet<>();
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
-                if (!timeline.truth.mayHold(atUs, track -> track.isUnheardAt(atUs))) {
+                Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.at(atUs).watch() == Track.Watch.BLIND;
+ if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
                 }
                 alternatives.stream()
-                        .filter(track -> track.isUnheardAt(atUs) && !track.mayHold(track.at(atUs)))
+                        .filter(track -> isUnknown.test(track) && !track.mayHold(track.at(atUs)))
                         .forEach(track -> unheard.add(track.bag()));
             }
         }

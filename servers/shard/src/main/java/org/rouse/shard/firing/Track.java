@@ -103,7 +103,7 @@ final class Track {
 
     void begin(Step first) {
         Notes.Change change = tenure.state().notes().lastChange(bag());
-        lastChangedUs = change == null ? EVER_US : change.steadyUs();
+        lastChangedUs = tenure.plan().imports(bag()) ? tenure.steadyUs() : change == null ? EVER_US : change.steadyUs();
         add(first);
     }
 
@@ -142,7 +142,11 @@ final class Track {
         return false;
     }
 
-    boolean stepsAt(long atUs) {
+    boolean wasBlind() {
+ return hasAny(step -> step.watch == Watch.BLIND);
+ }
+
+ boolean stepsAt(long atUs) {
         return at(atUs).atUs == atUs;
     }
 

@@ -1,7 +1,5 @@
 package org.rouse.shard.firing;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -226,7 +224,7 @@ final class Verdicts {
         
         long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
         return step.isUnobserved()
-                || (!timeline.isOnOneBag && (step.isGuess() || (!track.stepsAt(match.endUs()) && track.isForgottenAt(fromUs))));
+                || (!timeline.isOnOneBag && (step.isGuess() || (track.isForgottenAt(fromUs) && !(timeline.isHead(match) && track.stepsAt(match.endUs())))));
     }
 
     private boolean isShortByTheDate(Match match) {
@@ -238,8 +236,8 @@ final class Verdicts {
 
     /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */
     private boolean judge(Takeover takeover) {
-        Match match = requireNonNull(timeline.matchAt(takeover.atUs()));
-        if (!takeover.mayBeANewMatch()
+        Match match = timeline.matchAt(takeover.atUs());
+        if (match == null || !takeover.mayBeANewMatch()
                 || history.settledWithin(match.beginUs(), takeover.atUs()) == null
                 || history.settledWithin(takeover.atUs(), takeover.untilUs()) != null) {
             return true;
@@ -274,11 +272,8 @@ final class Verdicts {
         List<Takeover> doubts = takeovers.open().stream()
                 .filter(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())
                 .toList();
-        // A carrier that has just sent its backlog has yet to say that there is no more.
-        doubts.stream()
-                .filter(doubt -> doubt.carriers().stream().anyMatch(carrier -> trigger.firings.watermarks.hasJustSentABacklog(carrier.bag())))
-                .forEach(doubt -> inquiries.awaitsCarrier(doubt, false));
-        if (doubts.isEmpty()) {
+        doubts.forEach(inquiries::askAfterRepeat);
+if (doubts.isEmpty()) {
             failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
             firsts.headSet(firsts.last()).clear();
             history.touch();

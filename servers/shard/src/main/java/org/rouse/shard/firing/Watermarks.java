@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +40,9 @@ public final class Watermarks {
     private final Map<String, Long> fedUs = new HashMap<>();
     private final Set<String> askedAbroad = new TreeSet<>();
 
-    private static final class Hearing {
+    private final Set<Inquiries> waiting = new LinkedHashSet<>();
+
+ private static final class Hearing {
         long untilUs = Track.EVER_US;
         long backlogUs = Track.EVER_US;
         long beforeGapUs = Track.EVER_US;
@@ -104,9 +107,15 @@ public final class Watermarks {
         }
     }
 
-    boolean hasJustSentABacklog(String bag) {
-        Hearing hearing = hearings.get(bag);
-        return hearing != null && tenure.steadyUs() - hearing.backlogUs < BACKLOG_ENDS_US + 3 * ASK_AGAIN_US;
+    /** No word of a device sets a rule off unless it changes a bag, so these are looked at for as long as they wait. */
+    void poll(Inquiries inquiries) {
+        waiting.add(inquiries);
+    }
+
+    void tick() {
+        if (!waiting.isEmpty()) {
+            waiting.removeIf(inquiries -> !inquiries.poll());
+        }
     }
 
     /** Whether anything is known to be wrong with the way to the bag. */
@@ -136,7 +145,7 @@ public final class Watermarks {
         if (!tenure.isPaused()
                 && cells.reaches(device)
                 && tenure.state().device(bag).incarnation() > 0
-                && tenure.steadyUs() - hearing.askedUs >= ASK_AGAIN_US
+                && tenure.steadyUs() - hearing.askedUs >= (hurry ? ASK_AGAIN_US : Heartbeats.ASK_AGAIN_US)
                 && tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
             hearing.askedUs = tenure.steadyUs();
             cells.send(device, Heartbeats.probe(device, hurry));

@@ -119,7 +119,7 @@ final class DeviceFacts {
         } else if (!sample.hasAfterPreviousMs() && (lostCount || device.expiries.isEmpty())) {
             device.outageUs = 0;
         }
-        if (state.factVersion >= 3 && !device.looselyDated) {
+        if (state.factVersion >= 4 || (state.factVersion == 3 && !device.looselyDated)) {
             state.shelves.feed().dateFact(device.sampledUs);
         }
         state.staged.sweep(sampled.getDevice());
