@@ -8,10 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
@@ -96,7 +94,7 @@ public final class Sampler {
         waiting.sort(Comparator.comparingLong(Sensed::atUptimeUs));
         untold = null;
         earlyEvents.clear();
-        dropPresentReadings(waiting);
+        
         if (!waiting.isEmpty() || droppedAt.isPresent()) {
             // Sample times never go back, so the join is dated with the first sample that waited for it.
             long joinedUs = waiting.isEmpty() ? board.uptimeUs() : waiting.get(0).atUptimeUs;
@@ -271,21 +269,6 @@ public final class Sampler {
             inGap.clear(point);
         }
         return !isNews || numberReading(reading);
-    }
-
-    /** A sensor's last reading, if it still stands, is about to be sensed afresh. */
-    private void dropPresentReadings(List<Sensed> waiting) {
-        Set<Integer> seen = new HashSet<>();
-        for (int index = waiting.size() - 1; index >= 0; index--) {
-            Reading reading = waiting.get(index).reading;
-            if (roleOf(reading.point()) == DevicePoint.Role.SENSOR
-                    && seen.add(reading.point())
-                    && board.sense(reading.point())
-                            .filter(now -> rounded(now).value().equals(reading.value()))
-                            .isPresent()) {
-                waiting.remove(index);
-            }
-        }
     }
 
     private void numberLate(Sensed late) {

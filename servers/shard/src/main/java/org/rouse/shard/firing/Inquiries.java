@@ -84,8 +84,7 @@ final class Inquiries {
     boolean awaitsBridge(long beginUs, List<String> bags) {
         return awaits(
                 new Key(Subject.BREAK, beginUs),
-                bags,
-                true,
+                bags, bags.size() <= MOST_CALLED,
                 () -> tenure.steadyUs() - beginUs > HELD_UP_US ? BACKLOGS_US : 0);
     }
 
@@ -197,7 +196,7 @@ final class Inquiries {
     /** A leader that has no time for its firings spends none on questions that can wait. */
     private void ask(Inquiry inquiry) {
         if (inquiry.hurries || tenure.agenda().unstarted() == 0) {
-            boolean inEarnest = inquiry.hurries || inquiry.untilUs - tenure.steadyUs() < REACH_US;
+            boolean inEarnest = inquiry.hurries || (inquiry.untilUs - tenure.steadyUs() < REACH_US && inquiry.heardUs.size() <= MOST_CALLED);
             inquiry.heardUs.keySet().forEach(bag -> watermarks.ask(bag, inEarnest));
         }
     }

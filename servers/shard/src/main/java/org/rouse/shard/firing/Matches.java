@@ -1,5 +1,8 @@
 package org.rouse.shard.firing;
 
+import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.proto.Mark;
+
 /** All that is derived of one rule's matches, in the order in which a review brings it up to date. */
 final class Matches {
     final MatchHistory history;
@@ -31,7 +34,20 @@ final class Matches {
 
     /** After it has acted, so that the attempts which it has cancelled are on record. */
     void conclude() {
-        history.close(verdicts.judge());
+        history.close(Math.min(verdicts.judge(), blindBreakUs()));
         inquiries.close();
+    }
+
+    /** The last commit is remembered for as long as a blind alternative may have kept its match up. An unheard one's watermark sees to that itself. */
+    private long blindBreakUs() {
+        Mark last = history.lastCommit();
+        Match ended = last == null ? null : timeline.matchAt(last.getFiredSteadyUs());
+        if (ended == null || ended.isOpen() || timeline.tracks.stream().noneMatch(Track::wasBlind)) {
+            return Long.MAX_VALUE;
+        }
+        Match current = timeline.current();
+        return takeovers.mayHaveBridged(ended.endUs(), current == null ? Long.MAX_VALUE : current.beginUs()).isEmpty()
+                ? Long.MAX_VALUE
+                : ended.endUs() - 1;
     }
 }

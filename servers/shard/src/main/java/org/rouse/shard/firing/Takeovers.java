@@ -103,7 +103,7 @@ final class Takeovers {
         Set<String> unheard = new TreeSet<>();
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
-                Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.at(atUs).watch() == Track.Watch.BLIND;
+                Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
  if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
                 }

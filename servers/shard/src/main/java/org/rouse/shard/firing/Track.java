@@ -142,6 +142,14 @@ final class Track {
         return false;
     }
 
+    /** A sensor tells of its boot before it tells of its reading, so the step between the two is as blind as the gap. */
+    boolean isBlindAt(long atUs) {
+        Step step = at(atUs);
+        return step.watch == Watch.BLIND
+                || (at(step.atUs - 1).watch == Watch.BLIND
+                        && (isUnheardAt(step.atUs + Timeline.BLUR_US) || at(step.atUs + Timeline.BLUR_US).atUs > step.atUs));
+    }
+
     boolean wasBlind() {
  return hasAny(step -> step.watch == Watch.BLIND);
  }
