@@ -42,6 +42,7 @@ class Commit:
     priority: str = "normal"
     later: list = field(default_factory=list)  # (stage, op, item) for the lines after `then`.
     preempted: list = field(default_factory=list)  # (priority, owner) for each hold that it says its `safety` put has ended.
+    unheard: list = None  # The devices that it names, if it says that it may be a repeat.
 
     def items(self, *verbs):
         return [item for op, item in self.ops if op in verbs]
@@ -113,7 +114,8 @@ class History:
         priority = self.requests.get(key, {}).get("priority", "normal")
         later = [op for op in staged if op[0]]
         ended = [(op["priority"], op["owner"]) for op in body["ops"] if op.get("preempts")]
-        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later, ended)
+        unheard = body.get("unheard", []) if body.get("may_be_repeat") else None
+        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later, ended, unheard)
 
     def all(self, kind):
         return self._kinds[kind]
@@ -145,6 +147,12 @@ class History:
     def device_items(self, device, *events):
         """(line, item) for the device's lines of these events, in its own order."""
         return [(line, (device, *line["tuple"])) for line in self.device_lines[device] if line["event"] in events]
+
+    def blind_times(self, sensor):
+        """When the sensor came back from a time in which it could not tell of its room. The start of the run is none."""
+        lines = self.device_lines[sensor]
+        first = min((entry["sent"] for entry in self.stimuli.values()), default=math.inf)
+        return [line["t"] for line in lines if line["event"] in ("boot", "restore") and line["t"] > first]
 
     @functools.cache
     def acts(self, device):

@@ -9,7 +9,7 @@ from .reports import open_alarms
 
 
 def no_silent_miss(history):
-    """Each match that ends without a commit has an attempt of its own on record, and a `safety` one an alarm."""
+    """Each match that ends without a commit has an attempt of its own on record, and an alarm if its rule calls a person."""
     attempts, alarms = _failed_attempts(history), _missed_alarms(history)
     for rule in history.site["rules"]:
         lost = _lost_matches(history, rule)
@@ -19,22 +19,37 @@ def no_silent_miss(history):
             if n >= len(times) or times[n] < began - CLOCK_SLACK_S:
                 yield f"{rule} lost {n + 1} matches from {item} at {began:.3f} on, and has {n} failed attempts since"
                 break
-        if history.priority_of(rule) == "safety" and history.all("alarms") and alarms[rule] < len(lost):
+        calls_a_person = history.priority_of(rule) == "safety" or any(map(_is_alarm, history.site["rules"][rule]))
+        if calls_a_person and history.all("alarms") and alarms[rule] < len(lost):
             yield f"{rule} lost {len(lost)} matches, and its `missed` alarms count {alarms[rule]}: {lost[:5]}"
 
 
 def missed_is_true(history):
-    """A rule is recorded as `missed`, or raises that alarm, no more often than something set it off in vain."""
-    attempts, alarms = _failed_attempts(history), _missed_alarms(history)
+    """A rule is recorded as `missed`, or raises that alarm, no more often than something set it off in vain.
+
+    Beyond that it "may have missed" one match for each time that its sensor was blind, and then names no other device.
+    """
+    attempts, alarms, sure_alarms = _failed_attempts(history), _missed_alarms(history), _missed_alarms(history, only_sure=True)
     sensed = defaultdict(list)
     for item in history.stimuli:
         sensed[item[0]].append(item)
     for rule, lines in history.site["rules"].items():
         verb, device = LINE.fullmatch(lines[0]).group(1, 2)
         in_vain = sum(item not in history.firings and (verb == "get" or item[2] > 1000) for item in sensed[device])
-        told = max(sum(body["reason"] == "missed" for body in attempts[rule]), alarms[rule])
+        missed = [body for body in attempts[rule] if body["reason"] == "missed"]
+        doubtful = [body for body in missed if body.get("may_have_missed")]
+        told, blind = max(len(missed) - len(doubtful), sure_alarms[rule]), len(history.blind_times(device))
         if told > in_vain:
             yield f"{rule} is said to have missed {told} matches, and only {in_vain} samples did not fire it"
+        elif (told := max(len(missed), alarms[rule])) > in_vain + blind:
+            yield f"{rule} may have missed {told} matches, with {in_vain} samples that did not fire it and {blind} blind times"
+        for body in doubtful:
+            if not (set(body.get("unheard", ())) <= {device} and (blind or history.all("outage"))):
+                yield f"{body['txn']} may have missed a match, with {body.get('unheard')} unheard, and had no cause"
+
+
+def _is_alarm(line):
+    return line.startswith("alarm ")
 
 
 def _failed_attempts(history):
@@ -45,10 +60,10 @@ def _failed_attempts(history):
     return by_rule
 
 
-def _missed_alarms(history):
+def _missed_alarms(history, only_sure=False):
     counts = Counter()
     for alarm in open_alarms(history):
-        if alarm["kind"] == "missed":
+        if alarm["kind"] == "missed" and not (only_sure and "may have missed" in alarm.get("text", "")):
             counts[alarm["subject"]] += alarm["count"]
     return counts
 

@@ -3,20 +3,42 @@
 import itertools
 from collections import defaultdict
 
-from .history import CLOCK_SLACK_S
+from .history import CLOCK_SLACK_S, TIMER_SLACK_S
 from .lines import LINE
 
 
 def once_a_match(history):
-    """No match commits twice, and a rule takes its events in order."""
+    """No match commits twice, and a rule takes its events in order.
+
+    A `safety` rule may commit again once for each time that its sensor was blind, if it says so and names that sensor.
+    """
     for cause, commits in history.firings.items():
-        if len(commits) > 1:
+        if sum(commit.unheard is None for commit in commits) > 1:
             yield f"{cause} fired {' and '.join(map(str, commits))}"
+    by_rule = defaultdict(list)
+    for commit in sorted(history.commits, key=lambda commit: commit.decided):
+        by_rule[commit.rule].append(commit)
+    for commits in by_rule.values():
+        excuses = set()
+        for before, commit in zip([None, *commits], commits):
+            if commit.unheard is not None:
+                unused = [t for t in _blind_since(history, before, commit) if t not in excuses]
+                excuses.update(unused[:1])
+                if not unused:
+                    yield f"{commit} says that it may be a repeat, with {commit.unheard} unheard, and had no cause"
     for device in list(history.device_lines):
         places = {item: n for n, (_, item) in enumerate(history.device_items(device, "publish"))}
         taken = [item for _, item in history.device_items(device, "take") if item in places]
         if taken != sorted(taken, key=places.get):
             yield f"{device} gave up its events out of order: {taken}"
+
+
+def _blind_since(history, before, commit):
+    """The blind times that can excuse this commit's doubt whether it repeats the one before."""
+    verb, (sensor, *_) = commit.ops[0]
+    if before is None or (verb, history.priority_of(commit.rule), commit.unheard) != ("rd", "safety", [sensor]):
+        return []
+    return [t for t in history.blind_times(sensor) if before.start <= t <= commit.known + TIMER_SLACK_S]
 
 
 def match_timing(history):

@@ -75,11 +75,12 @@ class Story:
         body = {**_committed(key, t, ()), "outcome": "aborted", "reason": reason, "bag": bag, "key": key, "parts": []}
         self.answer(key, t + 1, body)
 
-    def fire(self, rule, txn, t, *ops):
-        self.note("outcome", t, body={**_committed(txn, t, ops), "rule": rule})
+    def fire(self, rule, txn, t, *ops, **doubt):
+        self.note("outcome", t, body={**_committed(txn, t, ops), "rule": rule, **doubt})
 
-    def fail(self, rule, t, reason):
-        self.note("outcome", t, body={**_committed(f"{rule} {t}", t, ()), "rule": rule, "outcome": "aborted", "reason": reason})
+    def fail(self, rule, t, reason, **doubt):
+        body = {**_committed(f"{rule} {t}", t, ()), "rule": rule, "outcome": "aborted", "reason": reason}
+        self.note("outcome", t, body={**body, **doubt})
 
     def follow(self, follows, txn, t, *ops, **changes):
         return self.note("outcome", t, body={**_committed(txn, t, ops), "follows": follows, **changes})

@@ -56,6 +56,56 @@ class Missed(Case):
         self.story.fail("air", 11, "missed")
         self.breaks("missed-is-true")
 
+    def test_a_rule_with_an_alarm_line_needs_its_alarm_at_any_priority(self):
+        self.story.site["rules"]["air"] = [*self.story.site["rules"]["air"], 'alarm "stale air"']
+        self.pulse(10)
+        self.story.fail("air", 11, "missed")
+        self.alarm(0)
+        self.breaks("no-silent-miss")
+
+    def fired(self, priority):
+        self.story.site["priorities"]["air"] = priority
+        self.story.sense(10, CO2, "ppm", 1200)
+        self.story.fire("air", "first", 11, ("rd", CO2, "ppm", 1200))
+
+    def repeat(self, t, unheard=CO2):
+        self.story.fire("air", f"at {t}", t, ("rd", CO2, "ppm", 1200), may_be_repeat=True, unheard=[unheard])
+
+    def test_a_safety_rule_may_repeat_only_after_its_sensor_was_blind(self):
+        self.fired("safety")
+        self.repeat(21)
+        self.breaks("once-a-match")
+        self.story.device(20, CO2, "boot")
+        self.breaks()
+
+    def test_a_repeat_must_name_the_blind_sensor(self):
+        self.fired("safety")
+        self.story.device(20, CO2, "boot")
+        self.repeat(21, FAN)
+        self.breaks("once-a-match")
+
+    def test_one_blind_time_excuses_one_repeat(self):
+        self.fired("safety")
+        self.story.device(20, CO2, "boot")
+        self.repeat(21)
+        self.repeat(30)
+        self.breaks("once-a-match")
+
+    def test_no_other_priority_may_repeat(self):
+        self.fired("normal")
+        self.story.device(20, CO2, "boot")
+        self.repeat(21)
+        self.breaks("once-a-match")
+
+    def test_each_match_that_may_have_been_missed_needs_a_blind_time(self):
+        self.fired("normal")
+        self.story.fail("air", 21, "missed", may_have_missed=True, unheard=[CO2])
+        self.breaks("missed-is-true")
+        self.story.device(20, CO2, "boot")
+        self.breaks()
+        self.story.fail("air", 22, "missed", may_have_missed=True, unheard=[CO2])
+        self.breaks("missed-is-true")
+
     def test_only_matches_from_before_an_upgrade_are_excused(self):
         self.story.note("upgrade", 15)
         self.pulse(10)
