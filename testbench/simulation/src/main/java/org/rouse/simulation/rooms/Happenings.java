@@ -14,10 +14,11 @@ import org.rouse.tuples.Value;
 
 /**
  * What happens in the room: readings, presses of the button, and clients who switch the store bags. In most seeds changes come at
- * multiples of 6 s and faults 2 s later, so that every order is plain. In the others they come at any time.
+ * multiples of 6 s and faults 2 s later, so that every order is plain. In the others they come at any time, and a sensor may flicker more often than it has room for.
  */
 final class Happenings {
     private static final int SLOT_MS = 6_000;
+    private static final int FLICKER_MS = 70;
     private static final int FIRST_MS = 12_000;
 
     final List<Stimulus> stimuli = new ArrayList<>();
@@ -40,16 +41,24 @@ final class Happenings {
         plain = dice.chance(0.7);
         probesBreak = dice.chance(0.08);
         lastMs = FIRST_MS + SLOT_MS * dice.between(3, 17);
-        List<String> things = Stream.of(site.sensors, site.bags, List.of(RoomSite.BUTTON))
+        List<String> things = Stream.of(site.sensors, site.bags, List.of(RoomSite.BUTTON, RoomSite.OTHER_POINT))
                 .flatMap(List::stream)
                 .filter(site::names)
                 .toList();
+        boolean chatters = !plain && dice.chance(0.15);
+        int lastChangeMs = 0;
         for (int atMs = FIRST_MS; atMs < lastMs; atMs += gapMs()) {
-            if (dice.chance(0.75)) {
-                change(atMs, dice.pick(things));
+            String thing = dice.pick(things);
+            int flickers = chatters && site.sensors.contains(thing) && dice.chance(0.2) ? dice.between(10, 180) : 0;
+            for (; flickers > 0; flickers--, atMs += FLICKER_MS) {
+                change(atMs, thing);
             }
+            if (dice.chance(0.75)) {
+                change(atMs, thing);
+            }
+            lastChangeMs = atMs;
         }
-        endMs = lastMs;
+        endMs = Math.max(lastMs, lastChangeMs + 1);
         for (String thing : dice.chance(0.8) ? things : List.<String>of()) {
             if (shown.getOrDefault(thing, 0) != 0) {
                 show(endMs, thing, 0);
@@ -120,7 +129,10 @@ final class Happenings {
         return (value == 0 ? "drop " : "put ") + bag + " (\"on\")";
     }
 
-    private void sample(int atMs, String device, int value) {
-        stimuli.add(new Stimulus(stimuli.size() + 1, atMs * 1000L, device, RoomSite.POINT, Value.of(value), List.of()));
+    private void sample(int atMs, String thing, int value) {
+        boolean other = thing.equals(RoomSite.OTHER_POINT);
+        String device = other ? site.sensors.get(0) : thing;
+        stimuli.add(new Stimulus(
+                stimuli.size() + 1, atMs * 1000L, device, other ? thing : RoomSite.POINT, Value.of(value), List.of()));
     }
 }

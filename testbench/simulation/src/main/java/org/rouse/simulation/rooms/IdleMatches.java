@@ -34,7 +34,7 @@ final class IdleMatches {
         Room room = new Room(history);
         for (Rule rule : history.scenario().site().rules()) {
             Matches matches = requireNonNull(room.matchesOf(rule, Set.of()));
-            if (matches.eventPoint() != null) {
+            if (matches.eventPoint() != null || !rule.rest().isZero()) {
                 continue;
             }
             Spans hindered = history.outages()

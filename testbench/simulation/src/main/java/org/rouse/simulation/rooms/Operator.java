@@ -2,6 +2,7 @@ package org.rouse.simulation.rooms;
 
 import static java.util.Objects.requireNonNull;
 import static org.rouse.record.FaultLine.Target.BUILDING;
+import static org.rouse.record.FaultLine.Target.COORDINATOR;
 import static org.rouse.record.FaultLine.Target.RULE;
 
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
-/** Pauses buildings, edits the site and disables rules, amid the faults. It repeats each order until it is obeyed, and notes it in the record. */
+/** Pauses buildings, edits the site, disables rules and sets clocks wrong, amid the faults. It repeats each order until it is obeyed, and notes it in the record. */
 final class Operator {
     private static final long ASK_AGAIN_US = 2_000_000;
     private static final int COORDINATORS = 3;
@@ -52,6 +53,15 @@ final class Operator {
                     campus,
                     () -> repair(campus, repairs -> repairs.pause(buildings, NAME, "a drill")),
                     paused -> after(campus, spell.length(), () -> resume(campus, building)));
+        });
+    }
+
+    /** Sets a coordinator's date wrong, for good. */
+    void misdate(int coordinator, int byS, Happenings.Spell spell) {
+        String name = Play.coordinator(coordinator);
+        at(spell.start(), campus -> {
+            campus.note(COORDINATOR, name, "clock-jump", true);
+            campus.jumpWallClock(name, byS * 1_000_000L);
         });
     }
 

@@ -5,6 +5,7 @@ import static org.rouse.scenario.Fault.Action.ISOLATE;
 import static org.rouse.scenario.Fault.Action.JAM;
 import static org.rouse.scenario.Fault.Action.KILL;
 import static org.rouse.scenario.Fault.Action.PAUSE;
+import static org.rouse.scenario.Fault.Action.WIPE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,8 @@ final class RoomFaults {
                 this::jamSome,
                 this::jamSome,
                 () -> add(KILL, device()),
+                () -> add(WIPE, device()),
+                () -> operator.misdate(dice.between(1, 3), dice.pick(List.of(-90, 90, 86_400)), happenings.spell()),
                 this::loseADevice,
                 () -> add(
                         dice.pick(List.of(KILL, PAUSE, ISOLATE, JAM)), new Fault.Gateway(dice.pick(RoomSite.GATEWAYS))),

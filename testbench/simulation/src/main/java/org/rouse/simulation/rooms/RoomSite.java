@@ -15,12 +15,13 @@ import org.rouse.site.SiteFiles;
  */
 final class RoomSite {
     static final String POINT = "v";
+    static final String OTHER_POINT = "w";
     static final int HIGHEST_READING = 3;
     static final String BUTTON = "a/button";
     static final List<String> GATEWAYS = List.of("a/gw", "a/gw2");
 
     /**
-     * The kinds of {@code when}, in which 1 to 3 stand for the sensors, M and N for the bags, and E for the button. A {@code ?x} is
+     * The kinds of {@code when}, in which 1 to 3 stand for the sensors, W for the first one's other point, M and N for the bags, and E for the button. A {@code ?x} is
      * also the fan's speed.
      */
     private static final List<String> SHAPES = List.of(
@@ -45,6 +46,12 @@ final class RoomSite {
             "rd 1(> 0); none N",
             "rd M; or N",
             "rd 1(> 0); or N",
+            "rd 1(> 0); rd W",
+            "rd 1(> 0); or 2(> 0); rd W",
+            "rd 1(> 0); get M",
+            "rd 3(> 0); rd 1(> 0); or 2(> 0)",
+            "rd M; rd 3(> 0)",
+            "get E(?x > 0); none 3(> 0)",
             "get E(?x > 0)",
             "get E(?x > 0); rd 1(> 0)");
 
@@ -82,6 +89,7 @@ final class RoomSite {
                     link,
                     "sensor,number,0," + HIGHEST_READING + ",0,");
         }
+        points.append(sensors.get(0) + "," + OTHER_POINT + ",sensor,number,0," + HIGHEST_READING + ",0,\n");
         device(BUTTON, dice.pick(GATEWAYS), true, link, "event,number,,,," + dice.pick(List.of(9, 21)));
         for (String shape : dice.pick(SHAPES, dice.pick(List.of(1, 1, 2, 3)))) {
             if (!shape.contains("E(") || !names(BUTTON)) {
@@ -90,10 +98,12 @@ final class RoomSite {
         }
     }
 
-    /** Whether some rule's {@code when} reads the bag. */
+    /** Whether some rule's {@code when} reads the bag, or the other point. */
     boolean names(String bag) {
         return rules.stream()
-                .anyMatch(rule -> rule.head.contains(bag + " ") || (bag.startsWith("a/s-") && rule.head.contains("*")));
+                .anyMatch(rule -> rule.head.contains(bag + " ")
+                        || rule.head.contains('"' + bag + '"')
+                        || (bag.startsWith("a/s-") && rule.head.contains("*")));
     }
 
     /** {@code editions} has a number for each rule that has been edited, and {@code more} is added to the rules. */
@@ -118,16 +128,18 @@ final class RoomSite {
         device(fan, GATEWAYS.get(0), true, link, "actuator,number,0,100,0,");
         String lines = shape.replaceAll("\\(([^)]*)\\)", " (\"" + POINT + "\", $1)")
                 .replace("E ", BUTTON + " ")
+                .replace("W", sensors.get(0) + " (\"" + OTHER_POINT + "\", > 0)")
                 .replace("M", bags.get(0) + " (\"on\")")
                 .replace("N", bags.get(1) + " (\"on\")");
         for (int number = 1; number <= sensors.size(); number++) {
             lines = lines.replace(" " + number + " (", " " + sensors.get(number - 1) + " (");
         }
-        int dwellS = shape.contains("E(") ? 0 : dice.pick(List.of(0, 0, 10, 16));
+        int dwellS = dice.pick(shape.contains("E(") ? List.of(0, 0, 0, 4) : List.of(0, 0, 0, 4, 10, 16));
+        String rest = dice.chance(0.08) ? "; at most every 15s" : "";
         String priority = dice.pick(List.of("safety", "safety", "safety", "normal", "normal", "manual", "comfort"));
         rules.add(new RuleText(
                 name,
-                "priority " + priority + "; when" + (dwellS == 0 ? "" : " for " + dwellS + "s") + "; " + lines,
+                "priority " + priority + rest + "; when" + (dwellS == 0 ? "" : " for " + dwellS + "s") + "; " + lines,
                 "put %s (\"%s\", %s)".formatted(fan, POINT, shape.contains("?x") ? "?x" : "80")));
     }
 

@@ -15,6 +15,7 @@ import org.rouse.record.RunRecord;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Stimulus;
 import org.rouse.verification.history.History;
 import org.rouse.verification.room.Matches;
 import org.rouse.verification.room.Room;
@@ -31,8 +32,9 @@ final class RoomStory {
         lines.add(row(
                 "room",
                 scenario.stimuli().stream()
-                        .map(row -> time(row.atUs()) + " " + row.device() + "=" + row.value()
-                                + late(history, room, row.row(), row.device()))));
+                        .map(row -> time(row.atUs()) + " " + row.device()
+                                + (row.point().equals(RoomSite.POINT) ? "" : " " + row.point()) + "=" + row.value()
+                                + late(history, room, row))));
         lines.add(row(
                 "clients",
                 record.transactions().stream()
@@ -74,9 +76,9 @@ final class RoomStory {
     }
 
     /** When the shard showed the row, if that was not at once. */
-    private static String late(History history, Room room, int row, String device) {
-        return requireNonNull(history.device(device)).publishes(RoomSite.POINT).stream()
-                .filter(line -> line.row() == row)
+    private static String late(History history, Room room, Stimulus row) {
+        return requireNonNull(history.device(row.device())).publishes(row.point()).stream()
+                .filter(line -> line.row() == row.row())
                 .findFirst()
                 .map(line -> {
                     long shownUs = room.shownUs(line);

@@ -46,16 +46,24 @@ class DeadDetectorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"safety, 280, " + REPEAT, "safety, 320, " + REPEAT, "normal, 305, " + MAY_HAVE_MISSED, "normal, 330, " + MAY_HAVE_MISSED})
+    @CsvSource({
+        "safety, 280, " + REPEAT,
+        "safety, 320, " + REPEAT,
+        "normal, 305, " + MAY_HAVE_MISSED,
+        "normal, 330, " + MAY_HAVE_MISSED
+    })
     void aNewLeaderNeitherLosesNorDoublesTheSecondFire(String priority, int failoverS, String second) {
-        Stage stage = secondFire(priority, "when", 300).fault("at: " + failoverS + "s, do: kill, target: leader a, for: 5s");
+        Stage stage =
+                secondFire(priority, "when", 300).fault("at: " + failoverS + "s, do: kill, target: leader a, for: 5s");
 
         assertStory(stage, "committed", second);
     }
 
     @Test
     void eachLaterFireBehindTheDeadDetectorFiresToo() {
-        Stage stage = secondFire("safety", "when", 200).sample(220_000, "a/smoke-2", 0, "").sample(300_000, "a/smoke-2", 1, "");
+        Stage stage = secondFire("safety", "when", 200)
+                .sample(220_000, "a/smoke-2", 0, "")
+                .sample(300_000, "a/smoke-2", 1, "");
 
         assertStory(stage, "committed", REPEAT, REPEAT);
     }
@@ -63,7 +71,8 @@ class DeadDetectorTest {
     @ParameterizedTest
     @ValueSource(strings = {"safety", "normal"})
     void aDetectorThatJoinedInWhileTheFirstAnsweredBeginsNoMatchEvenForANewLeader(String priority) {
-        assertStory(secondFire(priority, "when", 20).fault("at: 100s, do: kill, target: leader a, for: 5s"), "committed");
+        assertStory(
+                secondFire(priority, "when", 20).fault("at: 100s, do: kill, target: leader a, for: 5s"), "committed");
     }
 
     @Test
@@ -100,7 +109,8 @@ class DeadDetectorTest {
         Stage stage = new Stage(folder)
                 .device("a/smoke-1", "sensor", "0")
                 .actuators("a/damper")
-                .rules("rule smoke; priority safety; at most every 2m; when; rd a/smoke-1 (\"v\", 1); do; put a/damper (\"v\", 1); end")
+                .rules(
+                        "rule smoke; priority safety; at most every 2m; when; rd a/smoke-1 (\"v\", 1); do; put a/damper (\"v\", 1); end")
                 .sample(10_000, "a/smoke-1", 1, "")
                 .fault("at: 40s, do: kill, target: device a/smoke-1, for: 10s")
                 .fault("at: 70s, do: kill, target: leader a, for: 5s");

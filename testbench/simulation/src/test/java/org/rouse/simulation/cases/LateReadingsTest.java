@@ -177,16 +177,19 @@ class LateReadingsTest {
 
     @Test
     void aMatchThatOnlyACutOffDetectorBridgedFiresAgainInDoubtAndIsLaterNamedARepeat() {
-Stage stage = threeDetectors()
+        Stage stage = threeDetectors()
                 .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
                 .sample(40_000, "a/smoke-2", 1, "")
                 .sample(50_000, "a/smoke-1", 0, "")
                 .sample(60_000, "a/smoke-3", 1, "");
 
         CompletableFuture<List<String>> early = stage.alarmsAt(80_000);
-        CompletableFuture<List<String>> late = stage.fault("at: 70s, do: kill, target: leader a, for: 5s").alarmsAt(240_000);
+        CompletableFuture<List<String>> late =
+                stage.fault("at: 70s, do: kill, target: leader a, for: 5s").alarmsAt(240_000);
 
-        assertThat(stage.play(250).attempts("purge")).extracting(Played::story).containsExactly("committed", "may be a repeat [a/smoke-2]");
+        assertThat(stage.play(250).attempts("purge"))
+                .extracting(Played::story)
+                .containsExactly("committed", "may be a repeat [a/smoke-2]");
         assertThat(early.join()).doesNotContain("repeat purge");
         assertThat(late.join()).containsExactly("repeat purge");
     }
@@ -195,7 +198,9 @@ Stage stage = threeDetectors()
     void aSecondFireSoonAfterTheFirstIsInNoDoubtIfEveryDetectorAnswers() {
         Stage stage = threeDetectors().sample(20_000, "a/smoke-1", 0, "").sample(22_000, "a/smoke-3", 1, "");
 
-        assertThat(stage.play(60).attempts("purge")).extracting(Played::story).containsExactly("committed", "committed");
+        assertThat(stage.play(60).attempts("purge"))
+                .extracting(Played::story)
+                .containsExactly("committed", "committed");
     }
 
     @Test
@@ -225,7 +230,9 @@ Stage stage = threeDetectors()
                 .fault("at: 70s, do: kill, target: leader a, for: 5s");
         CompletableFuture<List<String>> standing = stage.alarmsAt(240_000);
 
-        assertThat(stage.play(250).attempts("purge")).extracting(Played::story).containsExactly("committed", "may be a repeat [a/smoke-1]");
+        assertThat(stage.play(250).attempts("purge"))
+                .extracting(Played::story)
+                .containsExactly("committed", "may be a repeat [a/smoke-1]");
         assertThat(standing.join()).isEqualTo(fromS < 50 ? List.of("repeat purge") : List.of());
     }
 
@@ -322,7 +329,7 @@ Stage stage = threeDetectors()
 
     @Test
     void aTimerRunsOnThroughAFlickerThatIsHeardAfterTheOtherDetectorHasCleared() {
-Played played = threeDetectors("when for 60s")
+        Played played = threeDetectors("when for 60s")
                 .sample(12_000, "a/smoke-2", 1, "")
                 .fault("at: 18s, do: jam, target: device a/smoke-1, for: 22s")
                 .sample(20_000, "a/smoke-1", 0, "")

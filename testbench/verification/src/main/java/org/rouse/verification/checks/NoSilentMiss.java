@@ -22,6 +22,7 @@ final class NoSilentMiss {
     private final Findings findings;
     private final UnservedMatches unserved;
     private final Set<String> alarmed = new HashSet<>();
+    private final Set<String> blocked = new HashSet<>();
     private final KnownAlarms alarms;
 
     private NoSilentMiss(History history, Findings findings) {
@@ -30,6 +31,7 @@ final class NoSilentMiss {
         unserved = new UnservedMatches(history);
         alarms = new KnownAlarms(history);
         alarms.ofKind("missed").keySet().forEach(alarm -> alarmed.add(alarm.subject()));
+        alarms.ofKind("blocked").keySet().forEach(alarm -> blocked.add(alarm.subject()));
     }
 
     static void check(History history, Findings findings) {
@@ -82,6 +84,7 @@ final class NoSilentMiss {
         return callsAPerson
                 && match.kind() != UnservedMatches.Kind.OPEN
                 && !alarmed.contains(rule.name())
+                && !(match.kind() == UnservedMatches.Kind.ENDED_UNSEEN && blocked.contains(rule.name()))
                 && match.recordedByUs() < history.closingUs()
                 && (alarms.answered(attempt.home()) || !history.hadFaults());
     }

@@ -37,6 +37,8 @@ final class UnservedMatches {
     /** How a match stands in what its shard was told. */
     enum Kind {
         ENDED,
+        /** It ended while a sensor was blind, so its shard took it for lasting a while longer. */
+        ENDED_UNSEEN,
         /** An event that nobody took. */
         EVENT,
         /** It still lasts, or a silent device hides its end. */
@@ -133,7 +135,9 @@ final class UnservedMatches {
         long lagUs = lagUs(rule);
         long waitUs = lagUs + (bags(rule) > 1 ? longestWakeUs(rule) + ANSWERS_WITHIN_US + Times.SECOND_US : 0);
         return new Match(
-                Kind.ENDED,
+                end.equals(seen.end()) || end.atUs() <= real.latestEndUs() + Times.SECOND_US
+                        ? Kind.ENDED
+                        : Kind.ENDED_UNSEEN,
                 seen.begin().line(),
                 beginUs,
                 dueUs,
