@@ -41,6 +41,9 @@ final class MatchHistory {
     /** It is not fired if the values that it committed with have changed since. */
     private @Nullable Mark lastCommit;
 
+    /** By the date, when the match at the horizon began, if its timer ran through a time that no coordinator counted. */
+    private @Nullable Long crossedWallUs;
+
     private boolean isSpent;
     private boolean hasNews;
     private boolean isInTheLog;
@@ -73,6 +76,11 @@ hasAlternatives = Alternatives.occurIn(rule.when());
             }
         }
         Match current = timeline.current();
+        if (past.hasHeadBeganWallUs()) {
+            crossedWallUs = past.getHeadBeganWallUs();
+        } else if (mark != null && mark.getCrossedOutage() && !mark.getFired()) {
+            crossedWallUs = mark.getBeganWallUs();
+        }
         if (past.hasHeadBeganSteadyUs()) {
             timeline.headBeganAt(past.getHeadBeganSteadyUs());
         } else if (mark != null && current != null && timeline.isHead(current)) {
@@ -92,6 +100,11 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         isSpent = false;
         hasNews |= fromUs != null;
         return fromUs;
+    }
+
+    @Nullable
+    Long crossedWallUs(Match match) {
+        return timeline.isHead(match) ? crossedWallUs : null;
     }
 
     @Nullable
@@ -197,6 +210,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
                 headBeginUs = match.contains(horizonUs) ? match.beginUs() : headBeginUs;
             }
             moveUp(horizonUs, headBeginUs);
+ crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
         if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(Track::wasBlind) : !timeline.tracks.isEmpty()) {
             log();
@@ -240,7 +254,10 @@ hasAlternatives = Alternatives.occurIn(rule.when());
             news.addAllCutsSteadyUs(timeline.cuts()).addAllFirstsSteadyUs(firsts);
             if (head != null) {
                 news.setHeadBeganSteadyUs(timeline.beganUs(head));
-            }
+ }
+ if (crossedWallUs != null) {
+ news.setHeadBeganWallUs(crossedWallUs);
+ }
         }
         tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }

@@ -97,7 +97,10 @@ final class MatchTrigger extends Trigger {
             timer.mark(derived.timeline.beganUs(match), sinceUs);
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
         } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
-            derived.history.outdate();
+            // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
+            if (tenure.steadyUs() - (changedUs != null ? changedUs : tenure.steadyUs()) < Timeline.BLUR_US) {
+                derived.history.outdate();
+            }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
             fireWhenDue(derived, match, new Due(commit.getSinceSteadyUs(), Track.EVER_US, signature, false), List.of());
         } else if (takeover != null && !isAsking && rule.priority() == Priority.SAFETY) {

@@ -4,14 +4,12 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.Mark;
 
 /**
  * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
@@ -28,13 +26,10 @@ final class Verdicts {
     private final Rule rule;
     private final long dwellUs;
 
-    /** By the date, when the first match began, if its timer ran through a time that no coordinator counted. */
-    private final @Nullable Long crossedWallUs;
-
     /** Whether the rule's earlier text owed the first match a firing, however short it turns out. */
     private boolean inheritsDebt;
 
-    /** When the match began that stood at the first review, of which those two speak. */
+    /** When the match began that stood at the first review, of which that speaks. */
     private final long firstBeganUs;
 
     private boolean isFinal;
@@ -51,9 +46,7 @@ final class Verdicts {
         timeline = history.timeline;
         Match first = timeline.current();
  firstBeganUs = first == null ? Track.EVER_US : timeline.beganUs(first);
- Mark mark = tenure.state().mark(trigger.id);
-        crossedWallUs = mark != null && mark.getCrossedOutage() ? Long.valueOf(mark.getBeganWallUs()) : null;
-    }
+ }
 
     void inheritDebt() {
         inheritsDebt = true;
@@ -135,7 +128,7 @@ final class Verdicts {
     }
 
     private boolean isDueAtAnyLength(Match match) {
-        return (inheritsDebt || crossedWallUs != null) && timeline.beganUs(match) == firstBeganUs;
+        return history.crossedWallUs(match) != null || (inheritsDebt && timeline.beganUs(match) == firstBeganUs);
     }
 
     private boolean wasDue(Match match) {
@@ -228,8 +221,8 @@ final class Verdicts {
     }
 
     private boolean isShortByTheDate(Match match) {
-        return crossedWallUs != null
-                && isDueAtAnyLength(match)
+        Long crossedWallUs = history.crossedWallUs(match);
+ return crossedWallUs != null
                 && match.endUs() - timeline.beganUs(match) < dwellUs
                 && tenure.wallUs(match.endUs()) - crossedWallUs < dwellUs;
     }
