@@ -88,7 +88,10 @@ final class OneResult {
     private void lockers(DeviceHistory device) {
         for (LockSpan lock : device.locks()) {
             DeviceLine line = lock.taken();
-            if (line.event() == DeviceLine.Event.OFFER) {
+            // A paused building's comparison locks each device for a moment, outside any transaction.
+            boolean compared =
+                    line.txn() == null && history.outages().ofPauses().touches(line.atUs(), line.atUs());
+            if (line.event() == DeviceLine.Event.OFFER || compared) {
                 continue;
             }
             if (line.txn() == null) {
