@@ -7,6 +7,8 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Reason;
 
 /** One commit changes two of a rule's bags, in two buildings. The rule's home hears of one change before the other. */
 class HalfShownTest {
@@ -131,7 +133,7 @@ class HalfShownTest {
 
     @Test
     void alternativesSeeACommitOfAnotherBuildingWhoseFeedIsLateInOrder() {
-TestCampus campus = started(EITHER);
+        TestCampus campus = started(EITHER);
         campus.dropsFeeds = true;
         commit(campus, "put b/store (\"t\")");
         commit(campus, "get a/tokens (\"t\")");
@@ -139,6 +141,65 @@ TestCampus campus = started(EITHER);
         campus.pass(2_000);
 
         assertThat(campus.outcomes("dose")).as("commits for one match").containsExactly(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 3_000})
+    void aMatchHandedToABuildingWhoseFeedIsHeldUpOnItsWayIsOneMatch(int stallMs) {
+        TestCampus campus = started(EITHER);
+        campus.stalledUntilUs.put("b", campus.clock.nowUs() + stallMs * 1000L);
+        commitInTurn(campus, "put b/store (\"t\")", "get a/tokens (\"t\")");
+        campus.pass(6_000);
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 3_000})
+    void aBreakOfAFewMillisecondsBetweenTwoBuildingsPartsTwoMatches(int stallMs) {
+        TestCampus campus = started(EITHER);
+        commitInTurn(campus, "put b/store (\"t\")", "get a/tokens (\"t\")");
+        campus.pass(1_000);
+        campus.stalledUntilUs.put("b", campus.clock.nowUs() + stallMs * 1000L);
+        commitInTurn(campus, "get b/store (\"t\")", "put a/tokens (\"t\")");
+        campus.pass(6_000);
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get b/tokens (\"t\")", "none a/store (\"t\"); get b/tokens (\"t\")"})
+    void aMatchThatOnlyAHeldUpFeedShowedIsNotMissed(String ending) {
+        TestCampus campus = started(BOTH);
+        campus.betweenShardsUs = 20_000;
+        campus.pass(5_000);
+        int before = campus.decisions.size();
+        var reply = campus.submit(ending);
+        while (campus.decisions.size() == before) {
+            campus.stalledUntilUs.put("b", campus.clock.nowUs() + (ending.contains("a/") ? 0 : 200_000));
+            campus.clock.advance(100);
+        }
+        campus.stalledUntilUs.put("b", campus.clock.nowUs() + 200_000);
+        assertThat(TestCampus.decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        commitInTurn(campus, "put a/store (\"t\")");
+        campus.pass(3_000);
+
+        assertThat(campus.decisions)
+                .filteredOn(Decision::hasRule)
+                .as("it may have been tried while b was silent")
+                .allMatch(attempt -> attempt.getReason() == Reason.UNREACHABLE);
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    /** Each is sent as soon as the one before has been answered. */
+    private static void commitInTurn(TestCampus campus, String... transactions) {
+        for (String lines : transactions) {
+            var reply = campus.submit(lines);
+            while (reply.isEmpty()) {
+                campus.clock.advance(100);
+            }
+            assertThat(TestCampus.decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        }
     }
 
     private static TestCampus started(String rule) {

@@ -55,6 +55,9 @@ final class TestCampus implements ShardHost {
     /** Buildings that hear nothing from other shards. */
     final Set<String> deaf = new HashSet<>();
 
+    /** By building: until when its messages to other shards are held up on their way, as after a lost packet. */
+    final Map<String, Long> stalledUntilUs = new HashMap<>();
+
     /** Shards then hear all of each other but the changes to the bags that they follow. */
     boolean dropsFeeds;
 
@@ -241,7 +244,8 @@ final class TestCampus implements ShardHost {
                     messagesBetweenShards++;
                     mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length);
                 }
-                clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {
+                long stalledUs = stalledUntilUs.getOrDefault(node, 0L) - clock.nowUs();
+                clock.after(mailbox.startsWith("shard/") ? betweenShardsUs + Math.max(0, stalledUs) : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
                     boolean lost = cutOff.contains(node)
                             || cutOff.contains(to)

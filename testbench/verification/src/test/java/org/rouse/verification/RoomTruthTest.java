@@ -103,6 +103,11 @@ class RoomTruthTest {
     }
 
     @Test
+    void aMatchThatCommittedIsNotMissedAtItsEnd() {
+        handover(-3).isLegal().missed(60.1).breaks(NO_FALSE_MISS, "no match");
+    }
+
+    @Test
     void aMatchThatStillLastsIsNotMissedYet() {
         Ward ward = new Ward("when; " + BOTH).shows(5, ONE, 1).shows(10, TWO, 1).shows(50, TWO, 0);
         ward.missed(30).breaks(NO_FALSE_MISS, "no match");

@@ -1,5 +1,7 @@
 package org.rouse.shard.firing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -131,7 +133,8 @@ public final class Feeds {
     public void feed(String building, PeerMessage message) {
         take(building, message.getFeed(), message.getSetOffList());
         if (tenure.state().followedTo(building) >= message.getFeed().getCursor()) {
-            firings.watermarks.fed(building, message.getWatermarksList());
+            firings.watermarks.fed(
+                    building, sentAtUs(building, message.getFeed().getSentSteadyUs()), message.getWatermarksList());
         }
     }
 
@@ -144,8 +147,8 @@ public final class Feeds {
             }
         } else if (feed.getWhole()) {
             // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
-            boolean skips = feed.getCursor() > cursor
-                    && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
+            boolean skips =
+                    feed.getCursor() > cursor && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
             if (skips && cursor > 0) {
                 firings.lostTrackOf(building);
             }
@@ -237,23 +240,25 @@ public final class Feeds {
     private void send(String follower, Feed.Builder feed, PeerMessage.Builder message) {
         feed.setCursor(tenure.state().shelves().feed().cursor());
         followers.put(follower, feed.getCursor());
-        tenure.log()
-                .afterCommit(() -> peers.send(
-                        follower,
-                        message.setFeed(feed.setSentSteadyUs(tenure.steadyUs()))));
+        tenure.log().afterCommit(() -> peers.send(follower, message.setFeed(feed.setSentSteadyUs(tenure.steadyUs()))));
     }
 
     private void record(Feed.Builder feed, long sentUs) {
         long takenUs = tenure.steadyUs();
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
             if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
-                takenUs = tenure.steadyUs() - Math.max(0, sentUs - change.getTakenSteadyUs());
+                takenUs = sentAtUs(feed.getBuilding(), sentUs) - Math.max(0, sentUs - change.getTakenSteadyUs());
             }
             change.clearTakenSteadyUs().clearSiteVersion();
         }
         tenure.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
         tenure.wakeups().signal(feed.getBuilding());
+    }
+
+    /** On this shard's steady clock. */
+    private long sentAtUs(String building, long itsSentUs) {
+        return requireNonNullElse(itsSentUs == 0 ? null : peers.toOwnUs(building, itsSentUs), tenure.steadyUs());
     }
 
     private boolean lacksABag(String building) {

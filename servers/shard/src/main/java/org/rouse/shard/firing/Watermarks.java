@@ -42,7 +42,7 @@ public final class Watermarks {
 
     private final Set<Inquiries> waiting = new LinkedHashSet<>();
 
- private static final class Hearing {
+    private static final class Hearing {
         long untilUs = Track.EVER_US;
         long backlogUs = Track.EVER_US;
         long beforeGapUs = Track.EVER_US;
@@ -95,7 +95,8 @@ public final class Watermarks {
             hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
             if (sample.hasAfterPreviousMs()
                     || sample.getAgeMs() > Timeline.BLUR_US / 1000
-                    || sample.getNumber() > tenure.state().device(device.getName()).loggedSample() + 1) {
+                    || sample.getNumber()
+                            > tenure.state().device(device.getName()).loggedSample() + 1) {
                 hearing.backlogUs = tenure.steadyUs();
                 hearing.untilUs = Track.EVER_US;
             }
@@ -154,7 +155,9 @@ public final class Watermarks {
 
     /** The bags of that building which rules have asked after since the last call. */
     List<String> takeAsked(String building) {
-        List<String> bags = askedAbroad.stream().filter(bag -> Names.building(bag).equals(building)).toList();
+        List<String> bags = askedAbroad.stream()
+                .filter(bag -> Names.building(bag).equals(building))
+                .toList();
         bags.forEach(askedAbroad::remove);
         return bags;
     }
@@ -173,9 +176,9 @@ public final class Watermarks {
     }
 
     /** The log has all the changes that the building had made when it gave these answers. */
-    void fed(String building, List<Watermark> answers) {
+    void fed(String building, long sentUs, List<Watermark> answers) {
         fedUs.put(building, tenure.steadyUs());
-        answers.forEach(answer -> hearing(answer.getBag()).untilUs = tenure.steadyUs() - answer.getAgeUs());
+        answers.forEach(answer -> hearing(answer.getBag()).untilUs = sentUs - answer.getAgeUs());
     }
 
     private Hearing hearing(String bag) {

@@ -131,10 +131,11 @@ public final class Deliveries {
     void deliver(TxnId txn, Work.Owner owner) {
         OptionalInt cascade = owner.cascade();
         boolean whole = owner.isCountWhole();
+        long decidedUs = tenure.steadyUs();
         for (Delivery delivery : of(txn)) {
             tell(delivery, (building, commit) -> {
                 cascade.ifPresent(commit.getConclusionBuilder()::setCascade);
-                commit.getConclusionBuilder().setCountIsWhole(whole);
+                commit.getConclusionBuilder().setCountIsWhole(whole).setDecidedSteadyUs(decidedUs);
                 peers.send(building, commit);
             });
         }

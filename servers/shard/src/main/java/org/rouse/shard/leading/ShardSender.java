@@ -32,6 +32,7 @@ public final class ShardSender {
         @Nullable
         String leader;
 
+        PeerClock clock = new PeerClock();
         long term;
         long sent;
         long received;
@@ -101,6 +102,14 @@ public final class ShardSender {
         if (batch.getTerm() < peer.term || (batch.getTerm() == peer.term && batch.getNumber() <= peer.received)) {
             return;
         }
+        if (batch.getTerm() > peer.term) {
+            peer.clock = new PeerClock();
+        }
+        if (batch.hasSentSteadyUs()) {
+            boolean knowsThisLeader = batch.hasLeastLagUs() && batch.getLagTerm() == tenure.term();
+            peer.clock.heard(
+                    batch.getSentSteadyUs(), tenure.steadyUs(), knowsThisLeader ? batch.getLeastLagUs() : null);
+        }
         peer.received = batch.getNumber();
         peer.term = batch.getTerm();
         peer.leader = node;
@@ -112,6 +121,12 @@ public final class ShardSender {
         for (PeerMessage message : batch.getMessagesList()) {
             tenure.agenda().soon(() -> receiver.accept(batch.getBuilding(), message));
         }
+    }
+
+    /** When this shard's steady clock showed what that one's showed then. Null if its leader, being of 0.3.0, tells no time. */
+    public @Nullable Long toOwnUs(String building, long itsSteadyUs) {
+        Long ownUs = peer(building).clock.toOwnUs(itsSteadyUs);
+        return ownUs == null ? null : Long.valueOf(Math.min(ownUs, tenure.steadyUs()));
     }
 
     /** The shard has stopped answering. Nothing should be held for it until it is heard again. */
@@ -144,6 +159,11 @@ public final class ShardSender {
                 .setTerm(tenure.term())
                 .setNumber(++peer.sent)
                 .addAllMessages(peer.outbox);
+        next.setSentSteadyUs(tenure.steadyUs());
+        Long lagUs = peer.clock.leastLagUs(tenure.steadyUs());
+        if (lagUs != null) {
+            next.setLeastLagUs(lagUs).setLagTerm(peer.term);
+        }
         if (cut != null) {
             next.setCut(cut);
         }

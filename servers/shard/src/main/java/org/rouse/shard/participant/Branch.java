@@ -100,6 +100,10 @@ final class Branch {
     @Nullable
     SpreadCommit spread;
 
+    /** From the first word of its commit: when its home decided that, on this shard's steady clock. */
+    @Nullable
+    Long decidedUs;
+
     /** The bag in which it had to make way for another, or fell with one. */
     @Nullable
     String gaveWayIn;

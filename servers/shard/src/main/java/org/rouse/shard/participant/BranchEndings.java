@@ -1,5 +1,7 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.shard.leading.Tenure;
@@ -109,7 +111,13 @@ final class BranchEndings {
             if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }
-            tenure.log().record(Fact.newBuilder().setResolved(resolved));
+            if (branch.decidedUs != null && tenure.clusterVersion() >= 4) {
+                resolved.setDecidedSteadyUs(branch.decidedUs);
+            }
+            tenure.log()
+                    .recordAsOf(
+                            requireNonNullElse(branch.decidedUs, tenure.steadyUs()),
+                            Fact.newBuilder().setResolved(resolved));
         }
         parts.charge(branch, commit);
         for (BagClaim claim : branch.claims.values()) {

@@ -276,6 +276,9 @@ public final class Participant {
             }
             if (branch != null && named) {
                 branch.timings = conclusion.getTimingsList();
+                if (conclusion.getDecidedSteadyUs() != 0) {
+                    branch.decidedUs = peers.toOwnUs(branch.txn.getHome(), conclusion.getDecidedSteadyUs());
+                }
                 endings.commit(branch);
             }
             awaited.forget(conclusion.getTxn());

@@ -70,6 +70,7 @@ final class TransactionFacts {
             // The end of a hold is no newer decision, so it leaves alone a renewal that waits after "then".
             boolean supersedes =
                     state.factVersion < 3 || !decided.getDecision().getRule().equals(Owners.TIME_IS_UP);
+            dateChanges(state, decided.getSteadyUs());
             List<Timing> timings = StageTimings.of(state, decided);
             StageTimings.around(
                     state,
@@ -107,6 +108,8 @@ final class TransactionFacts {
     static void resolve(ShardState state, Resolved resolved) {
         Prepared prepared = requireNonNull(state.prepared.remove(resolved.getTxn()));
         if (resolved.getCommit()) {
+            dateChanges(
+                    state, resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs());
             StageTimings.around(
                     state,
                     resolved.getTimingsList(),
@@ -146,6 +149,13 @@ final class TransactionFacts {
         state.staged.heardOf(settled.getTxn());
     }
 
+    /** Other buildings' rules order a commit's changes by this time. */
+    private static void dateChanges(ShardState state, long decidedUs) {
+        if (state.factVersion >= 4) {
+            state.shelves.feed().dateFact(decidedUs);
+        }
+    }
+
     static void commit(
             ShardState state,
             TxnId txn,
@@ -155,9 +165,6 @@ final class TransactionFacts {
             long steadyUs,
             boolean supersedes) {
         state.unapplied.forgetOld(steadyUs);
-        if (state.factVersion >= 4) {
-            state.shelves.feed().dateFact(steadyUs);
-        }
         for (Op op : ops) {
             if (!state.plan.owns(op.getBag())
                     || op.getBag().equals(Names.ALARMS)
