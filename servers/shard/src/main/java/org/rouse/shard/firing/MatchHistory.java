@@ -49,12 +49,12 @@ final class MatchHistory {
     private boolean isInTheLog;
     private boolean logsWhole;
 
-    MatchHistory(Tenure tenure, Watermarks watermarks, long id, Rule rule, Timeline.Sight sight, long startUs) {
+    MatchHistory(Tenure tenure, Watermarks watermarks, long id, Rule rule, RulePast past, Timeline.Sight sight, long startUs) {
         this.tenure = tenure;
         this.id = id;
-        RulePast past = tenure.state().pasts().of(id);
+        
         timeline = new Timeline(tenure, watermarks, rule, past, sight, startUs);
-        isInTheLog = past.getLinesCount() > 0;
+        isInTheLog = tenure.state().pasts().of(id).getLinesCount() > 0;
 hasAlternatives = Alternatives.occurIn(rule.when());
         hasNews = past.getLinesCount() == 0;
         settled.addAll(past.getRecordedSteadyUsList());
@@ -67,10 +67,11 @@ hasAlternatives = Alternatives.occurIn(rule.when());
     /** The mark was logged with the steps, so it speaks of the match that stands. */
     private void inherit(RulePast past, @Nullable Mark mark) {
         // Release 0.3.0 numbered its steps, and did not list the matches that it had dealt with as they came.
-        logsWhole = past.getLinesList().stream()
+        boolean isOlder = past.getLinesList().stream()
                 .flatMap(line -> line.getStepsList().stream())
                 .anyMatch(step -> step.getTurn() > 0);
-        for (Match match : logsWhole ? timeline.matches() : List.<Match>of()) {
+        logsWhole = isOlder || past.getLinesCount() == 0;
+ for (Match match : isOlder ? timeline.matches() : List.<Match>of()) {
             if (!match.isOpen()) {
                 settle(match.beginUs());
             }
@@ -78,7 +79,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         Match current = timeline.current();
         if (past.hasHeadBeganWallUs()) {
             crossedWallUs = past.getHeadBeganWallUs();
-        } else if (mark != null && mark.getCrossedOutage() && !mark.getFired()) {
+        } else if (mark != null && mark.getCrossedOutage() && !mark.getFired() && current != null && timeline.isHead(current)) {
             crossedWallUs = mark.getBeganWallUs();
         }
         if (past.hasHeadBeganSteadyUs()) {
@@ -86,7 +87,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         } else if (mark != null && current != null && timeline.isHead(current)) {
             timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
         }
-        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null && (logsWhole || commitIn(current) == null)) {
+        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null && (isOlder || commitIn(current) == null)) {
             boolean isDated = mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
             long atUs = isDated ? mark.getFiredSteadyUs() : timeline.newestStepUs(current, track -> true);
             served(mark.toBuilder().setFiredSteadyUs(atUs).build());

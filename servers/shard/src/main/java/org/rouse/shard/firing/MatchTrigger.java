@@ -102,7 +102,7 @@ final class MatchTrigger extends Trigger {
                 derived.history.outdate();
             }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
-            fireWhenDue(derived, match, new Due(commit.getSinceSteadyUs(), Track.EVER_US, signature, false), List.of());
+            fireWhenDue(derived, match, new Due(commit.getSinceSteadyUs(), takeover == null || firing != null ? Track.EVER_US : takeover.atUs() + dwellUs(), signature, false), List.of());
         } else if (takeover != null && !isAsking && rule.priority() == Priority.SAFETY) {
             long sinceUs = timer.sinceUs(derived, match, takeover);
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), takeover.unheard());

@@ -2,6 +2,7 @@ package org.rouse.shard.firing;
 
 import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.RulePast;
 
 /** All that is derived of one rule's matches, in the order in which a review brings it up to date. */
 final class Matches {
@@ -11,9 +12,22 @@ final class Matches {
     final Inquiries inquiries;
     final Verdicts verdicts;
 
-    Matches(Trigger trigger, Timeline.Sight sight, long startUs) {
+    /** Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind. */
+    static Matches of(Trigger trigger, Timeline.Sight sight, long startUs) {
+        RulePast past = trigger.tenure.state().pasts().of(trigger.id);
+        if (!past.getBeforeOutage()) {
+            return new Matches(trigger, past, sight, startUs);
+        }
+        Matches old = new Matches(trigger, past, sight, startUs);
+        old.takeovers.follow(null);
+        old.verdicts.judgeAll();
+        old.inquiries.stop();
+        return new Matches(trigger, RulePast.getDefaultInstance(), sight, startUs);
+    }
+
+    private Matches(Trigger trigger, RulePast past, Timeline.Sight sight, long startUs) {
         Watermarks watermarks = trigger.firings.watermarks;
-        history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, sight, startUs);
+        history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
         takeovers = new Takeovers(timeline);
         inquiries = new Inquiries(

@@ -184,7 +184,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     private Matches begin(Timeline.Sight sight) {
-        Matches derived = new Matches(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
+        Matches derived = Matches.of(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
         matches = derived;
         Match current = derived.timeline.current();
         if (inherited != null && current != null) {

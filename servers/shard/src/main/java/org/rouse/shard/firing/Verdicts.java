@@ -75,7 +75,7 @@ final class Verdicts {
         return neededUs;
     }
 
-    /** The rule is about to go, so nothing can be waited for. */
+    /** The rule or its steps are about to go, so nothing can be waited for. */
     void judgeAll() {
         isFinal = true;
         judge();
@@ -238,7 +238,7 @@ final class Verdicts {
         if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
             return false;
         }
-        if (takeover.lasts() && rule.priority() == Priority.SAFETY) {
+        if (takeover.lasts() && !isFinal && rule.priority() == Priority.SAFETY) {
             return history.commitIn(match) == null;
         }
         long lastedUs = Math.min(takeover.untilUs(), tenure.steadyUs()) - takeover.atUs();

@@ -43,10 +43,8 @@ final class DeviceFacts {
         String name = joined.getDevice();
         DeviceState device = state.device(name);
         // A device that joins after a pause has gone on observing. Any other has lost its memory, or is new hardware.
-        if (state.factVersion >= 4 && device.incarnation > 0 && device.beforeResume == null && observes(state, name)) {
-            state.shelves.noteGap(name, Shelves.ALL_POINTS, state.factVersion);
-        }
-        device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
+        device.joinedBlind = state.factVersion >= 4 && device.incarnation > 0 && device.beforeResume == null;
+device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
         state.heard.forget(name);
         device.nonce = joined.getNonce();
@@ -130,8 +128,8 @@ final class DeviceFacts {
                 state.plan.devices().get(sampled.getDevice()), sample, state.factVersion);
         if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings)
                 && observes(state, sampled.getDevice())) {
-            boolean isJoin = state.factVersion >= 4 && sample.getKind() == Sample.Kind.BOOT && sample.getNumber() == 1;
-            state.shelves.noteGap(sampled.getDevice(), isJoin ? Shelves.UNFOLLOWED : Shelves.ALL_POINTS, state.factVersion);
+            boolean wentOnObserving = state.factVersion >= 4 && sample.getKind() == Sample.Kind.BOOT && sample.getNumber() == 1 && !device.joinedBlind;
+            state.shelves.noteGap(sampled.getDevice(), wentOnObserving ? Shelves.UNFOLLOWED : Shelves.ALL_POINTS, state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);

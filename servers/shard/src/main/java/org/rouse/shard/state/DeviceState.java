@@ -27,6 +27,7 @@ public final class DeviceState {
     int incarnation;
     long nonce;
     boolean mustJoin;
+ boolean joinedBlind;
     boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
@@ -90,6 +91,7 @@ public final class DeviceState {
         incarnation = other.incarnation;
         nonce = other.nonce;
         mustJoin = other.mustJoin;
+ joinedBlind = other.joinedBlind;
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
@@ -119,6 +121,7 @@ public final class DeviceState {
         incarnation = image.getIncarnation();
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
+ joinedBlind = image.getJoinedBlind();
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
@@ -152,7 +155,7 @@ public final class DeviceState {
                 .setName(name)
                 .setIncarnation(incarnation)
                 .setNonce(nonce)
-                .setMustJoin(mustJoin)
+                .setMustJoin(mustJoin).setJoinedBlind(joinedBlind)
                 .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)
                 .setSampledSteadyUs(sampledUs)

@@ -34,7 +34,12 @@ public final class RulePasts {
         byRule.keySet().retainAll(rules);
     }
 
-    /** The steady clock has missed some time, or the bags were replaced, so later readings cannot be set beside these. */
+    /** The next leader still owes the verdicts that were waiting in them. */
+    void noteOutage() {
+        byRule.replaceAll((rule, past) -> past.toBuilder().setBeforeOutage(true).build());
+    }
+
+    /** The bags were replaced, so later readings cannot be set beside these. */
     void forgetAll() {
         byRule.clear();
     }
