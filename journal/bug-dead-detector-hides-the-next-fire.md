@@ -1,4 +1,4 @@
-# A detector that died showing smoke hides the next fire (open)
+# A detector that died showing smoke hides the next fire
 
 **Found by.** A tester of the core, on real processes.
 
@@ -14,4 +14,7 @@ was silent too, and the rule then committed twice for one match (`once-a-match`)
 
 **What was kept.** A `safety` rule raises `missed`, with "may have missed a match", at that moment. A rule whose `do` uses a variable of the line fires again for a new value, as before.
 
-**Test.** `DeadDetectorTest.aLiveDetectorBeginsANewOne` is the expected failure. The others there guard the alarm.
+**Mended** with [the timeline](match-timeline.md), by a change of policy: for a smoke rule a doubled commit is not the worse fault. When a second detector comes to fit, the first is asked. If it does not answer,
+a `safety` rule fires and says that it may be a repeat. Any other records that it may have missed a match.
+
+**Test.** `DeadDetectorTest`.

@@ -1,7 +1,5 @@
 # A match that passed on before it fired is also missed
 
-Open.
-
 **Found by.** Two testers of the rules, in random loads on real processes.
 
 **Shows.** Two detectors of an `rd any` are cut off. One sees smoke, the second does too, and the first clears. The first is heard again before the second.
@@ -12,4 +10,6 @@ The one match commits, and is also recorded as `missed`.
 
 **Tried.** Nothing, for lack of time. The record would have to wait for the other detectors, and a dead one must not put it off for ever.
 
-**Test.** `LateReadingsTest.aMatchThatPassedOnInAnOutageBeforeItFiredIsNotMissedToo` is expected to fail.
+**Mended** by [the timeline](match-timeline.md). A match is recorded only once it is surely false on both sides. The other detectors are asked, for a wake period and 10 s, and then the record says "may have".
+
+**Test.** `LateReadingsTest.aMatchThatPassedOnInAnOutageBeforeItFiredIsNotMissedToo`.

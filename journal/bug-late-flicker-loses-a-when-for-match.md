@@ -1,4 +1,4 @@
-# A flicker that is heard late loses a `when for` match (open)
+# A flicker that is heard late loses a `when for` match
 
 **Found by.** The tester of the fix for [timer-restarts-at-a-break-that-never-was](bug-timer-restarts-at-a-break-that-never-was.md), on real processes. It fails alike at 95a32ad4.
 
@@ -9,4 +9,6 @@ A timer's earlier times are also only in its leader's memory, so a change of lea
 
 **No fix was tried,** for lack of time. `FiredMatch` could keep and resume a mark that has yet to fire, in the log. Changes there have brought several new bugs, so one needs testing of its own.
 
-**Test.** `LateReadingsTest.andIfTheOtherDetectorStaysClear` is the expected failure.
+**Mended** by [the timeline](match-timeline.md). The timer counts from the beginning of the match that the steps give, so the late `true` joins the two halves again, under any leader.
+
+**Test.** `LateReadingsTest.aTimerRunsOnThroughAFlickerThatIsHeardAfterTheOtherDetectorHasCleared`.

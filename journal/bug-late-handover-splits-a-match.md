@@ -1,4 +1,4 @@
-# One match fires twice when it passes to a detector that is heard late (open in part)
+# One match fires twice when it passes to a detector that is heard late
 
 **Found by.** The tester of the fix for [when-for-over-two-detectors-is-missed-in-silence](bug-when-for-over-two-detectors-is-missed-in-silence.md). Release 0.2.0 has it too.
 
@@ -20,5 +20,7 @@
 **What is left has no fix.** Detector 2 is cut off and sees smoke. Detector 1 clears, and then detector 3 sees smoke. The shard hears just the same if detector 2 is dead, or saw nothing, and then it must fire (P27).
 No wait is long enough for both. The same holds for an outage of all coordinators: nothing says how long it was, so a reading's age cannot be set beside a time from before it.
 
-**Tests.** `LateReadingsTest`, from `aMatchThatPassesToADetectorWhichIsHeardLateFiresOnce` on, and `PausedMatchTest.aMatchThatPassesToAnotherSensorInThePauseDoesNotFireAgain`.
-`aMatchFiresOnceThoughAThirdDetectorIsHeardBeforeTheOneThatBridgesIt` is the expected failure.
+**Now reported, and stated as a limit.** With [the timeline](match-timeline.md) the second commit says that it may be a repeat and names the unheard detector, and the alarm `repeat` follows when that is heard.
+A rule below `safety` names it only if it is known to be out of reach.
+
+**Tests.** `LateReadingsTest.aMatchThatOnlyACutOffDetectorBridgedFiresAgainInDoubtAndIsLaterNamedARepeat`, and `PausedMatchTest.aMatchThatPassesToAnotherSensorInThePauseDoesNotFireAgain`.

@@ -1,0 +1,48 @@
+# One timeline decides when a rule fires
+
+**Problem.** Release 0.3.0 had five ideas of "the lines hold": the bags in order of arrival, the readings' own times, what had been watched, what a pause had heard, and what a
+restore had left unknown. The first acted and forgot, and the others undid its conclusions. Firing had had 58 bugs, and a quarter of the later ones came from fixes.
+Of 1,000 random histories with jams, 11 got a wrong record. [The oracle](match-oracle.md) failed 28 of 600 rooms.
+
+**Design.** Each line keeps its steps, dated in the room, and a watermark. The matches are a function of those (`Timeline`, `Truth`), and are worked out again from a late step on.
+The rule remembers its last commit and which matches are settled, each by a time within the match, since either end can move (`MatchHistory`).
+
+| question | answer |
+|---|---|
+| Does it fire? | The match that stands has lasted, and holds no commit with these values. Unheard lines are presumed unchanged, since the firing's votes check that. |
+| Was it missed? | Only if it holds with every unheard line at its worst, and fails on both sides with each at its best. Otherwise they are asked, and then it "may have". |
+| One match or two? | Where only unknown lines carried it until another came to fit, they are asked (`Takeovers`). A sensor that boots takes over from itself. |
+
+A pause is no special case: the steps follow what was heard in it. A new leader reads the same steps.
+
+## Options
+
+| option | result |
+|---|---|
+| Patch each known issue | Not tried again. The last four patches each brought a bug. |
+| Act only on what is surely true | Devices speak only of changes, so every firing on two sensors would wait for a round of questions. The vote is that round already. |
+| A new radio message for watermarks | Not needed. Every frame carries the device's oldest unlogged samples, so the answer to a probe is a watermark unless a backlog came in the last 1.2 s. Older firmware works. |
+| Flag each commit whose break some alternative had not confirmed | 7 of 500 rooms had flags with no fault at all, since a healthy detector is quiet too. |
+| Ask the other alternatives whenever a fired match ends | **For `safety` rules,** whose devices are probed every 50 s anyway. For others it would be a probe for each sensor at each end of occupancy, so they flag only a device known to be out of reach, and raise `repeat` later. |
+| A power cut in a fired match changes nothing, as in 0.3.0 | Lost a real second match in silence in 2 of 400 rooms. It now is a doubt. The price: a `safety` rule fires again whenever its only sensor reboots during a match. |
+| Each rule polls for its answers four times a second | At twice its capacity a leader's worst lap fell to 242 commits, where the test demands over 330. One pass in the leader's tick, and no questions that can wait while firings queue, passes it. |
+| Wake calls for every unheard line of a missed match | A `rd all` on 120 sensors then blocked its own bag for 82 s. Over eight are asked only in their windows. |
+
+## Wrong guesses
+
+- *A commit belongs to the match in which its firing began.* A backlog can move that beginning while the firing goes on, and one room committed twice. The time is now taken at the decision: the newest step of the lines that voted.
+- *A changed value makes the match due for good.* A value in the middle of a backlog did, and the rule fired again with the value that it had fired with.
+- *The step of a boot is observed.* The boot is logged before the first reading, so for a microsecond the old value looked sure, which hid a possible bridge.
+- *The times of a device that joins after a pause are right.* Its firmware dropped the reading that still stood, and sensed it afresh at the join. Three rooms got false or no records. It now keeps it. Firmware of 0.3.0 still dates it late.
+- *Steps from before an outage of all coordinators are useless.* Later readings cannot be set beside them, but verdicts were waiting in them. Those are now given first.
+
+## Waits
+
+A `safety` rule gives a carrier 5 s, and none if it is already silent. If the second detector's reading was itself held up, the carrier most likely shares that outage, and was in touch for all that is known,
+so it gets a heartbeat. Firing after 5 s there would repeat matches for a fault that began after they had passed on.
+
+## What it did not do
+
+The package did not shrink: it went from 4,792 lines to about 5,900. The evaluators that went were 1,084 lines, but asking, and saying who was unheard, are new.
+A restore's unknown health still keeps a rule from its timeline (`RestoreWait`) instead of being a step. That class only reads the trigger's one search.
+A line that more than 16 tuples fit keeps only whether the whole rule matched, so for it the order of arrival still counts.
