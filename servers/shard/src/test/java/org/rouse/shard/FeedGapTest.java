@@ -23,7 +23,7 @@ class FeedGapTest {
 
         campus.pass(59_000);
         assertThat(campus.outcomes("r")).containsExactly(ABORTED);
- assertThat(campus.mayHaveMissed("r")).containsExactly("b/co2");
+        assertThat(campus.mayHaveMissed("r")).containsExactly("b/co2");
         campus.pass(3_000);
         assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
     }

@@ -114,9 +114,9 @@ class HeapTest {
         assertThat(image.length).isBetween(3 << 20, (4 << 20) + 50_000);
         assertThat(campus.outcomes("r")).isEmpty();
         campus.cutOff.clear();
- campus.pass(2_000);
- assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
- assertThat(campus.mayHaveMissed("r")).hasSize(1);
+        campus.pass(2_000);
+        assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
+        assertThat(campus.mayHaveMissed("r")).hasSize(1);
     }
 
     private void share(Heap heap) {

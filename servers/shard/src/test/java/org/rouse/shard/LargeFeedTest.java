@@ -44,10 +44,10 @@ class LargeFeedTest {
         fill(50, 2_000);
         campus.cutOff.clear();
         campus.mostBetweenShardsBytes = 0;
- campus.pass(2_000);
+        campus.pass(2_000);
 
- assertThat(campus.outcomes("r")).containsExactly(COMMITTED, ABORTED);
- assertThat(campus.mayHaveMissed("r")).hasSize(1);
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED, ABORTED);
+        assertThat(campus.mayHaveMissed("r")).hasSize(1);
         assertThat(campus.mostBetweenShardsBytes).isLessThan(A_PAGE_BYTES);
         assertCopied();
     }

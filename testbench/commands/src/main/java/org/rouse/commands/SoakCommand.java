@@ -95,7 +95,8 @@ public final class SoakCommand implements Callable<Integer> {
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
-                                        + totals.failed().get(0) + (rough ? " --rough" : wired ? " --wired" : rooms ? " --rooms" : "")
+                                        + totals.failed().get(0)
+                                        + (rough ? " --rough" : wired ? " --wired" : rooms ? " --rooms" : "")
                                         + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }

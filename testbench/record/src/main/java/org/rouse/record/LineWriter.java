@@ -150,11 +150,11 @@ public final class LineWriter implements Closeable {
     private void doubt(Attempt.Doubt doubt) throws IOException {
         if (doubt.mayBeRepeat()) {
             json.writeBooleanField("may_be_repeat", true);
- json.writeStringField("detail", "it may be a repeat");
+            json.writeStringField("detail", "it may be a repeat");
         }
         if (doubt.mayHaveMissed()) {
             json.writeBooleanField("may_have_missed", true);
- json.writeStringField("detail", "it may have missed a match");
+            json.writeStringField("detail", "it may have missed a match");
         }
         if (!doubt.unheard().isEmpty()) {
             json.writeArrayFieldStart("unheard");

@@ -140,7 +140,12 @@ class ReleasedDataTest {
         assertThat(stored.moves("b1/lab/fan"))
                 .as("the stored hold, and the smoke rule's firing for a detector that was without power")
                 .containsExactly("(\"speed\", 0)", "(\"speed\", 0)");
-        assertThat(stored.ask("b1", ShardRequest.newBuilder().setRecall(Recall.newBuilder().setLimit(1000))).getDecisions().getDecisionsList())
+        assertThat(stored.ask(
+                                "b1",
+                                ShardRequest.newBuilder()
+                                        .setRecall(Recall.newBuilder().setLimit(1000)))
+                        .getDecisions()
+                        .getDecisionsList())
                 .filteredOn(Decision::getMayBeRepeat)
                 .extracting(Decision::getRule)
                 .containsExactly("smoke");

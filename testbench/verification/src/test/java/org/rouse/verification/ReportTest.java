@@ -82,7 +82,7 @@ class ReportTest {
         Entry unexpected = door.publish(4_000, Story.READER, tuple("badge", 4));
         Entry high = door.ppm(5_000, 1500);
         for (Entry badge : List.of(first, second, unexpected)) {
-            door.txn(5_100 - badge.id())
+            door.txn((double) (5_100 - badge.id()))
                     .rule("admit")
                     .get(Story.READER, badge)
                     .rd(CO2, high, "(\"ppm\", > 1000)")

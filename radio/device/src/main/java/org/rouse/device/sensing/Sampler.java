@@ -94,7 +94,7 @@ public final class Sampler {
         waiting.sort(Comparator.comparingLong(Sensed::atUptimeUs));
         untold = null;
         earlyEvents.clear();
-        
+
         if (!waiting.isEmpty() || droppedAt.isPresent()) {
             // Sample times never go back, so the join is dated with the first sample that waited for it.
             long joinedUs = waiting.isEmpty() ? board.uptimeUs() : waiting.get(0).atUptimeUs;

@@ -44,7 +44,9 @@ final class FailureLog {
     /** @param needsRecord false if an attempt for the match is on record */
     void missed(Rule rule, String bag, String why, List<Effect.Take> events, boolean needsRecord) {
         if (needsRecord) {
-            String taken = events.isEmpty() ? "" : "; it was for " + events.get(0).entry().tuple();
+            String taken = events.isEmpty()
+                    ? ""
+                    : "; it was for " + events.get(0).entry().tuple();
             abort(rule, Reason.MISSED, bag, why + " before any attempt" + taken);
         }
         cannotAct(rule, why + " without a commit");
@@ -60,10 +62,17 @@ final class FailureLog {
     void mayHaveMissed(Rule rule, String why, List<String> unheard, boolean needsRecord) {
         if (needsRecord) {
             String bag = unheard.isEmpty()
-                    ? rule.when().stream().map(Line::bag).filter(Objects::nonNull).findFirst().orElse("")
+                    ? rule.when().stream()
+                            .map(Line::bag)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse("")
                     : unheard.get(0);
             Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
-            record(tenure.clusterVersion() >= 4 ? decision.setMayHaveMissed(true).addAllUnheard(unheard) : decision);
+            record(
+                    tenure.clusterVersion() >= 4
+                            ? decision.setMayHaveMissed(true).addAllUnheard(unheard)
+                            : decision);
         }
         if (callsAPerson(rule)) {
             alarm("missed", rule, subject(rule) + " may have missed a match: " + why);

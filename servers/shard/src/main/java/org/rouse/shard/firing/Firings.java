@@ -66,6 +66,7 @@ public final class Firings {
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
     /** The rules of the first plan were there before this leader, or are as old as the devices. */
     private boolean hasFollowedAPlan;
+
     public Firings(Tenure tenure, Home home, Watermarks watermarks, RandomGenerator random) {
         this.watermarks = watermarks;
         this.tenure = tenure;
@@ -259,7 +260,8 @@ public final class Firings {
     void lostTrackOf(String building) {
         Set<String> bags = tenure.plan().imported().getOrDefault(building, Set.of());
         for (Trigger trigger : triggers.values()) {
-            List<String> lost = trigger.watched.stream().filter(bags::contains).sorted().toList();
+            List<String> lost =
+                    trigger.watched.stream().filter(bags::contains).sorted().toList();
             if (!lost.isEmpty()) {
                 failures.mayHaveMissed(trigger.rule, "it fell too far behind the changes in " + building, lost, true);
             }

@@ -106,7 +106,7 @@ public final class HealthBag implements Cells.Listener {
 
     public void tick() {
         heartbeats.tick();
- watermarks.tick();
+        watermarks.tick();
         boolean due = tenure.steadyUs() - sweptUs >= SWEEP_EVERY_US;
         for (CellSpec cell : tenure.plan().source().getCellsList()) {
             note(services, cell.getGateway(), cells.isServed(cell.getGateway()));

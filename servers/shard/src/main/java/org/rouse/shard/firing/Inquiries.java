@@ -22,7 +22,7 @@ final class Inquiries {
     /** More wake calls than this for one question would crowd the channel. */
     private static final int MOST_CALLED = 8;
 
- private static final int FIRST_ASKED = 3;
+    private static final int FIRST_ASKED = 3;
 
     /** A device that can be called answers within this, unless loss is no longer a likely cause. */
     private static final long CALL_US = 5_000_000;
@@ -44,13 +44,14 @@ final class Inquiries {
     private final Runnable review;
     private final boolean isSafety;
     private final Map<Key, Inquiry> open = new LinkedHashMap<>(0);
-    
 
     private enum Subject {
         MISS,
- END,
+        END,
         TAKEOVER,
-        BREAK, REPEAT }
+        BREAK,
+        REPEAT
+    }
 
     private record Key(Subject subject, long atUs) {}
 
@@ -61,8 +62,8 @@ final class Inquiries {
         boolean hurries;
         boolean isGivenUp;
 
-/** It has asked only some of the bags so far. */
- boolean widens;
+        /** It has asked only some of the bags so far. */
+        boolean widens;
 
         /** The bags that it waits for, each with its watermark at the last review. */
         final Map<String, Long> heardUs = new LinkedHashMap<>();
@@ -77,21 +78,30 @@ final class Inquiries {
 
     /** Whether a match that began then should wait for these bags before it is recorded as missed. */
     boolean awaitsVerdict(long beginUs, List<String> bags) {
-        return awaits(new Key(Subject.MISS, beginUs), bags, isSafety && bags.size() <= MOST_CALLED, () -> wakePeriodUs(bags, true) + REACH_US);
+        return awaits(
+                new Key(Subject.MISS, beginUs),
+                bags,
+                isSafety && bags.size() <= MOST_CALLED,
+                () -> wakePeriodUs(bags, true) + REACH_US);
     }
 
     /** Whether a match that began then should wait for these bags, which may show that it has fired. One that is heard promptly never does. */
     boolean awaitsBridge(long beginUs, List<String> bags) {
         return awaits(
                 new Key(Subject.BREAK, beginUs),
-                bags, bags.size() <= MOST_CALLED,
+                bags,
+                bags.size() <= MOST_CALLED,
                 () -> tenure.steadyUs() - beginUs > HELD_UP_US ? BACKLOGS_US : 0);
     }
 
     /** Asks whether these bags saw a match end then. That only brings their heartbeats forward, and many wait for their windows as those do. */
     void askAfterEnd(long endUs, List<String> bags) {
         if (!bags.isEmpty()) {
-            awaits(new Key(Subject.END, endUs), bags, bags.size() <= MOST_CALLED, () -> wakePeriodUs(bags, true) + REACH_US);
+            awaits(
+                    new Key(Subject.END, endUs),
+                    bags,
+                    bags.size() <= MOST_CALLED,
+                    () -> wakePeriodUs(bags, true) + REACH_US);
         }
     }
 
@@ -100,7 +110,8 @@ final class Inquiries {
         Key key = new Key(Subject.TAKEOVER, takeover.atUs());
         Inquiry asked = open.get(key);
         List<Track> awaited = takeover.awaited();
-        boolean widens = awaited.size() > FIRST_ASKED && (asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2);
+        boolean widens =
+                awaited.size() > FIRST_ASKED && (asked == null || tenure.steadyUs() - asked.sinceUs < CALL_US / 2);
         List<String> bags = awaited.stream()
                 .sorted(Comparator.comparingLong(Track::watermarkUs).reversed())
                 .map(Track::bag)
@@ -138,7 +149,8 @@ final class Inquiries {
         takeover.awaited().stream()
                 .mapToLong(Track::watermarkUs)
                 .max()
-                .ifPresent(heardUs -> awaits(new Key(Subject.REPEAT, heardUs), bags, false, () -> wakePeriodUs(bags, true) + REACH_US));
+                .ifPresent(heardUs -> awaits(
+                        new Key(Subject.REPEAT, heardUs), bags, false, () -> wakePeriodUs(bags, true) + REACH_US));
     }
 
     /** Ends a review. */
@@ -162,7 +174,8 @@ final class Inquiries {
             }
             waits = true;
             if (tenure.steadyUs() >= inquiry.untilUs
-                    || inquiry.heardUs.entrySet().stream().anyMatch(bag -> watermarks.of(bag.getKey()) != bag.getValue())
+                    || inquiry.heardUs.entrySet().stream()
+                            .anyMatch(bag -> watermarks.of(bag.getKey()) != bag.getValue())
                     || (inquiry.widens && tenure.steadyUs() - inquiry.sinceUs >= CALL_US / 2)) {
                 review.run();
             } else {
@@ -196,7 +209,8 @@ final class Inquiries {
     /** A leader that has no time for its firings spends none on questions that can wait. */
     private void ask(Inquiry inquiry) {
         if (inquiry.hurries || tenure.agenda().unstarted() == 0) {
-            boolean inEarnest = inquiry.hurries || (inquiry.untilUs - tenure.steadyUs() < REACH_US && inquiry.heardUs.size() <= MOST_CALLED);
+            boolean inEarnest = inquiry.hurries
+                    || (inquiry.untilUs - tenure.steadyUs() < REACH_US && inquiry.heardUs.size() <= MOST_CALLED);
             inquiry.heardUs.keySet().forEach(bag -> watermarks.ask(bag, inEarnest));
         }
     }

@@ -24,7 +24,7 @@ final class MatchHistory {
 
     private final Tenure tenure;
     private final long id;
-    
+
     private final boolean hasAlternatives;
 
     /** The matches that have committed or are on record as missed, and so need no verdict. */
@@ -49,13 +49,20 @@ final class MatchHistory {
     private boolean isInTheLog;
     private boolean logsWhole;
 
-    MatchHistory(Tenure tenure, Watermarks watermarks, long id, Rule rule, RulePast past, Timeline.Sight sight, long startUs) {
+    MatchHistory(
+            Tenure tenure,
+            Watermarks watermarks,
+            long id,
+            Rule rule,
+            RulePast past,
+            Timeline.Sight sight,
+            long startUs) {
         this.tenure = tenure;
         this.id = id;
-        
+
         timeline = new Timeline(tenure, watermarks, rule, past, sight, startUs);
         isInTheLog = tenure.state().pasts().of(id).getLinesCount() > 0;
-hasAlternatives = Alternatives.occurIn(rule.when());
+        hasAlternatives = Alternatives.occurIn(rule.when());
         hasNews = past.getLinesCount() == 0;
         settled.addAll(past.getRecordedSteadyUsList());
         firsts.addAll(past.getFirstsSteadyUsList());
@@ -71,7 +78,7 @@ hasAlternatives = Alternatives.occurIn(rule.when());
                 .flatMap(line -> line.getStepsList().stream())
                 .anyMatch(step -> step.getTurn() > 0);
         logsWhole = isOlder || past.getLinesCount() == 0;
- for (Match match : isOlder ? timeline.matches() : List.<Match>of()) {
+        for (Match match : isOlder ? timeline.matches() : List.<Match>of()) {
             if (!match.isOpen()) {
                 settle(match.beginUs());
             }
@@ -79,7 +86,11 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         Match current = timeline.current();
         if (past.hasHeadBeganWallUs()) {
             crossedWallUs = past.getHeadBeganWallUs();
-        } else if (mark != null && mark.getCrossedOutage() && !mark.getFired() && current != null && timeline.isHead(current)) {
+        } else if (mark != null
+                && mark.getCrossedOutage()
+                && !mark.getFired()
+                && current != null
+                && timeline.isHead(current)) {
             crossedWallUs = mark.getBeganWallUs();
         }
         if (past.hasHeadBeganSteadyUs()) {
@@ -87,7 +98,11 @@ hasAlternatives = Alternatives.occurIn(rule.when());
         } else if (mark != null && current != null && timeline.isHead(current)) {
             timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
         }
-        if (mark != null && mark.getFired() && !mark.getEndedInPause() && current != null && (isOlder || commitIn(current) == null)) {
+        if (mark != null
+                && mark.getFired()
+                && !mark.getEndedInPause()
+                && current != null
+                && (isOlder || commitIn(current) == null)) {
             boolean isDated = mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
             long atUs = isDated ? mark.getFiredSteadyUs() : timeline.newestStepUs(current, track -> true);
             served(mark.toBuilder().setFiredSteadyUs(atUs).build());
@@ -211,13 +226,15 @@ hasAlternatives = Alternatives.occurIn(rule.when());
                 headBeginUs = match.contains(horizonUs) ? match.beginUs() : headBeginUs;
             }
             moveUp(horizonUs, headBeginUs);
- crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
+            crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
         if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(Track::wasBlind) : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {
             isInTheLog = false;
-            tenure.log().recordLazily(Fact.newBuilder().setLookedBack(RulePast.newBuilder().setRule(id)));
+            tenure.log()
+                    .recordLazily(Fact.newBuilder()
+                            .setLookedBack(RulePast.newBuilder().setRule(id)));
         }
         hasNews = false;
     }
@@ -243,9 +260,10 @@ hasAlternatives = Alternatives.occurIn(rule.when());
     private void log() {
         boolean isVersion4 = tenure.clusterVersion() >= 4;
         RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
-        timeline.tracks.forEach(track -> news.addLines(track.takeNews(logsWhole || !isInTheLog, isVersion4 && hasAlternatives)));
+        timeline.tracks.forEach(
+                track -> news.addLines(track.takeNews(logsWhole || !isInTheLog, isVersion4 && hasAlternatives)));
         logsWhole = false;
- isInTheLog = true;
+        isInTheLog = true;
         if (lastCommit != null) {
             Match match = timeline.matchAt(lastCommit.getFiredSteadyUs());
             news.setEnded(lastCommit).setEndedSteadyUs(match == null || match.isOpen() ? 0 : match.endUs());
@@ -255,10 +273,10 @@ hasAlternatives = Alternatives.occurIn(rule.when());
             news.addAllCutsSteadyUs(timeline.cuts()).addAllFirstsSteadyUs(firsts);
             if (head != null) {
                 news.setHeadBeganSteadyUs(timeline.beganUs(head));
- }
- if (crossedWallUs != null) {
- news.setHeadBeganWallUs(crossedWallUs);
- }
+            }
+            if (crossedWallUs != null) {
+                news.setHeadBeganWallUs(crossedWallUs);
+            }
         }
         tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }

@@ -82,7 +82,9 @@ final class MatchTimer {
         isInherited = false;
         restarts = 0;
         if (trigger.tenure.state().mark(trigger.id) != null) {
-            trigger.tenure.log().record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));
+            trigger.tenure
+                    .log()
+                    .record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));
         }
     }
 

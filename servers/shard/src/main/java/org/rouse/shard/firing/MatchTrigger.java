@@ -86,7 +86,10 @@ final class MatchTrigger extends Trigger {
         boolean isAsking = takeover != null
                 && (commit != null || dwellUs() > 0)
                 && derived.inquiries.awaitsCarrier(takeover, commit == null && timer.isNearlyDue(derived, match));
-        choice.passOver(takeover == null || isAsking || (commit == null && dwellUs() == 0) ? List.of() : takeover.carriers().stream().map(Track::bag).toList());
+        choice.passOver(
+                takeover == null || isAsking || (commit == null && dwellUs() == 0)
+                        ? List.of()
+                        : takeover.carriers().stream().map(Track::bag).toList());
         TupleData signature = pin(commit, solution);
         if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
             commit = fired(tenure.steadyUs(), match.beginUs(), signature).build();
@@ -102,13 +105,22 @@ final class MatchTrigger extends Trigger {
                 derived.history.outdate();
             }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
-            fireWhenDue(derived, match, new Due(commit.getSinceSteadyUs(), takeover == null || firing != null ? Track.EVER_US : takeover.atUs() + dwellUs(), signature, false), List.of());
+            fireWhenDue(
+                    derived,
+                    match,
+                    new Due(
+                            commit.getSinceSteadyUs(),
+                            takeover == null || firing != null ? Track.EVER_US : takeover.atUs() + dwellUs(),
+                            signature,
+                            false),
+                    List.of());
         } else if (takeover != null && !isAsking && rule.priority() == Priority.SAFETY) {
             long sinceUs = timer.sinceUs(derived, match, takeover);
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), takeover.unheard());
         } else {
             rest(commit);
-            long leftUs = takeover == null ? 0 : takeover.atUs() + Math.max(dwellUs(), Timeline.BLUR_US) - tenure.steadyUs();
+            long leftUs =
+                    takeover == null ? 0 : takeover.atUs() + Math.max(dwellUs(), Timeline.BLUR_US) - tenure.steadyUs();
             if (leftUs > 0) {
                 waitFor(leftUs);
             }
@@ -135,7 +147,8 @@ final class MatchTrigger extends Trigger {
         if (before != null
                 && before.contains(last.getFiredSteadyUs())
                 && derived.timeline.isBlurred(before.endUs(), match.beginUs())) {
-            derived.history.served(last.toBuilder().setFiredSteadyUs(match.beginUs()).build());
+            derived.history.served(
+                    last.toBuilder().setFiredSteadyUs(match.beginUs()).build());
         }
         return derived.history.commitIn(match);
     }
@@ -171,7 +184,8 @@ final class MatchTrigger extends Trigger {
 
     /** So that the next commit of a {@code safety} rule is in doubt only if an alternative really cannot be heard. */
     private void askAfterTheEnd(Matches derived, @Nullable Match match) {
-        Mark last = rule.priority() == Priority.SAFETY && choice.hasAlternatives() ? derived.history.lastCommit() : null;
+        Mark last =
+                rule.priority() == Priority.SAFETY && choice.hasAlternatives() ? derived.history.lastCommit() : null;
         Match ended = last == null ? null : derived.timeline.matchAt(last.getFiredSteadyUs());
         if (ended != null && !ended.isOpen()) {
             derived.inquiries.askAfterEnd(
@@ -196,7 +210,8 @@ final class MatchTrigger extends Trigger {
         Match ended = last == null || last.isOnRecord() ? null : derived.timeline.matchAt(last.matchUs);
         Mark commit = ended == null ? null : derived.history.commitIn(ended);
         if (commit != null && !commit.getFired()) {
-            firings.failures.abort(rule, Reason.MISSED, changed, excuse("its match ended before any attempt with its newest values"));
+            firings.failures.abort(
+                    rule, Reason.MISSED, changed, excuse("its match ended before any attempt with its newest values"));
         }
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (gone.isEmpty()) {
@@ -223,7 +238,8 @@ final class MatchTrigger extends Trigger {
             waitFor(due.atUs - nowUs);
             return;
         }
-        long fromUs = Math.max(match.beginUs(), due.isFirst ? due.sinceUs : derived.timeline.newestStepUs(match, track -> true));
+        long fromUs = Math.max(
+                match.beginUs(), due.isFirst ? due.sinceUs : derived.timeline.newestStepUs(match, track -> true));
         owe(derived, match, due.isFirst && carriers.isEmpty() ? match.beginUs() : fromUs);
         Long restingUs = tenure.state().restingSinceUs(id);
         if (firing != null || awaitsBridge || isUndated(restingUs)) {
@@ -234,7 +250,11 @@ final class MatchTrigger extends Trigger {
             waitFor(restUs);
         } else if (mayFire()) {
             isFirst = due.isFirst;
-            unheard = !carriers.isEmpty() ? carriers : bridges.stream().filter(bag -> isWorthADoubt(derived.timeline, bag)).toList();
+            unheard = !carriers.isEmpty()
+                    ? carriers
+                    : bridges.stream()
+                            .filter(bag -> isWorthADoubt(derived.timeline, bag))
+                            .toList();
             start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
@@ -257,7 +277,9 @@ final class MatchTrigger extends Trigger {
 
     /** Only a {@code safety} rule asks its alternatives when a match ends. Another's may be quiet for ten minutes with nothing wrong. */
     private boolean isWorthADoubt(Timeline timeline, String bag) {
-        return rule.priority() == Priority.SAFETY || timeline.tracks.stream().anyMatch(track -> track.bag().equals(bag) && track.wasBlind()) || firings.watermarks.isOutOfTouch(bag);
+        return rule.priority() == Priority.SAFETY
+                || timeline.tracks.stream().anyMatch(track -> track.bag().equals(bag) && track.wasBlind())
+                || firings.watermarks.isOutOfTouch(bag);
     }
 
     private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {
@@ -311,8 +333,10 @@ final class MatchTrigger extends Trigger {
     public Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
         Timeline timeline = history().timeline;
         Match current = timeline.current();
- long vouchedUs = current == null ? Track.EVER_US : timeline.newestStepUs(current, track -> choice.reads(track.line));
-        cause.getMarkBuilder().setFiredSteadyUs(Math.max(vouchedUs, cause.getMark().getFiredSteadyUs()));
+        long vouchedUs =
+                current == null ? Track.EVER_US : timeline.newestStepUs(current, track -> choice.reads(track.line));
+        cause.getMarkBuilder()
+                .setFiredSteadyUs(Math.max(vouchedUs, cause.getMark().getFiredSteadyUs()));
         if (!values.isEmpty()) {
             List<Value> fields = new ArrayList<>();
             for (int index = 0; index < used.size(); index++) {

@@ -60,7 +60,9 @@ final class Matches {
             return Long.MAX_VALUE;
         }
         Match current = timeline.current();
-        return takeovers.mayHaveBridged(ended.endUs(), current == null ? Long.MAX_VALUE : current.beginUs()).isEmpty()
+        return takeovers
+                        .mayHaveBridged(ended.endUs(), current == null ? Long.MAX_VALUE : current.beginUs())
+                        .isEmpty()
                 ? Long.MAX_VALUE
                 : ended.endUs() - 1;
     }

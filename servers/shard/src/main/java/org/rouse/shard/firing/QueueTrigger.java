@@ -52,7 +52,11 @@ final class QueueTrigger extends Trigger {
         }
         Matcher.Solution next = takes.size() == gone.size() ? oldest : match(takes);
         Match head = derived.timeline.current();
-        if (head != null && next != null && owed == null && underWay.isEmpty() && repeats.holdsBack(next, clockTurned)) {
+        if (head != null
+                && next != null
+                && owed == null
+                && underWay.isEmpty()
+                && repeats.holdsBack(next, clockTurned)) {
             derived.history.settle(head.beginUs());
             return;
         }
@@ -83,14 +87,17 @@ final class QueueTrigger extends Trigger {
     private void accountForPassedOver(Matches derived) {
         Match passed = passedOver;
         passedOver = null;
-        if (passed != null && !allShown(passed.events()) && passed.events().stream().noneMatch(this::hasExpired)) {
+        if (passed != null
+                && !allShown(passed.events())
+                && passed.events().stream().noneMatch(this::hasExpired)) {
             derived.history.settle(Math.max(passed.beginUs(), derived.timeline.horizonUs()));
         }
     }
 
     private boolean hasExpired(Effect.Take event) {
         return tenure.plan().devices().containsKey(event.bag())
-                && tenure.state().device(event.bag()).lastExpired() == event.entry().id();
+                && tenure.state().device(event.bag()).lastExpired()
+                        == event.entry().id();
     }
 
     private boolean hasNewChanges() {

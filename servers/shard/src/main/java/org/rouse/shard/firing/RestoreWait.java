@@ -77,7 +77,9 @@ final class RestoreWait {
     /** A load that is very late must not fire a rule twice, so it ends no match that has fired. */
     private boolean awaitsOtherLoads(boolean endsAFiredMatch) {
         Pause pause = tenure.state().epoch().pause();
-        if (pause == null || !pause.hasLoadedSteadyUs() || trigger.watched.stream().allMatch(tenure.plan()::owns)) {
+        if (pause == null
+                || !pause.hasLoadedSteadyUs()
+                || trigger.watched.stream().allMatch(tenure.plan()::owns)) {
             return false;
         }
         long leftUs = pause.getLoadedSteadyUs() + OTHERS_LOAD_WITHIN_US - tenure.steadyUs();

@@ -22,7 +22,7 @@ import org.rouse.shard.firing.Track.Step;
 final class Takeovers {
     private final Timeline timeline;
     private final List<List<Track>> groups;
- private final List<Track> alternatives;
+    private final List<Track> alternatives;
 
     /** No takeover up to this time is in doubt. */
     private long vouchedUs = Track.EVER_US;
@@ -48,14 +48,19 @@ final class Takeovers {
 
         List<String> unheard() {
             return Stream.concat(carriers.stream(), before == Track.Watch.OBSERVED ? Stream.of() : Stream.of(joiner))
-                    .map(Track::bag).distinct().sorted().toList();
+                    .map(Track::bag)
+                    .distinct()
+                    .sorted()
+                    .toList();
         }
 
         /** The lines whose word may yet settle it. A sensor tells of its boot before it tells of its reading. */
         List<Track> awaited() {
             return Stream.concat(
                             carriers.stream().filter(carrier -> carrier.isUnheardAt(atUs)),
-                            Stream.of(joiner).filter(self -> before == Track.Watch.BLIND && self.isUnheardAt(atUs + Timeline.BLUR_US)))
+                            Stream.of(joiner)
+                                    .filter(self ->
+                                            before == Track.Watch.BLIND && self.isUnheardAt(atUs + Timeline.BLUR_US)))
                     .toList();
         }
     }
@@ -63,7 +68,10 @@ final class Takeovers {
     Takeovers(Timeline timeline) {
         this.timeline = timeline;
         groups = timeline.truth.groups();
-        alternatives = groups.stream().filter(group -> group.size() > 1).flatMap(List::stream).toList();
+        alternatives = groups.stream()
+                .filter(group -> group.size() > 1)
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Those that nobody has vouched for, oldest first. */
@@ -80,12 +88,15 @@ final class Takeovers {
         if (groups.isEmpty() || (changedUs == null && open.isEmpty() && vouchedUs != Track.EVER_US)) {
             return false;
         }
-        long afterUs = Math.max(timeline.horizonUs(), changedUs == null ? vouchedUs : Math.min(vouchedUs, changedUs - 1));
+        long afterUs =
+                Math.max(timeline.horizonUs(), changedUs == null ? vouchedUs : Math.min(vouchedUs, changedUs - 1));
         List<Takeover> found = new ArrayList<>(0);
         vouchedUs = afterUs;
         for (List<Track> group : groups) {
             for (Track track : group) {
-                for (int index = track.steps().size() - 1; index > 0 && track.steps().get(index).atUs() > afterUs; index--) {
+                for (int index = track.steps().size() - 1;
+                        index > 0 && track.steps().get(index).atUs() > afterUs;
+                        index--) {
                     find(group, track, index).ifPresent(found::add);
                     vouchedUs = Math.max(vouchedUs, track.steps().get(index).atUs());
                 }
@@ -104,7 +115,7 @@ final class Takeovers {
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
                 Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
- if (!timeline.truth.mayHold(atUs, isUnknown)) {
+                if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
                 }
                 alternatives.stream()
@@ -133,7 +144,8 @@ final class Takeovers {
                 .toList();
         Predicate<Track> isCarrier = Set.copyOf(carriers)::contains;
         if ((carriers.isEmpty() && before != Track.Watch.BLIND)
-                || timeline.truth.holds(atUs - 1, isCarrier.or(track -> before != Track.Watch.OBSERVED && track.equals(joiner)))
+                || timeline.truth.holds(
+                        atUs - 1, isCarrier.or(track -> before != Track.Watch.OBSERVED && track.equals(joiner)))
                 || !timeline.truth.holds(atUs, isCarrier)) {
             return Optional.empty();
         }

@@ -100,7 +100,8 @@ final class Timeline {
                 .toList();
         Map<String, List<Line.Seek>> byBag = seeks.stream().collect(Collectors.groupingBy(Line.Seek::bag));
         if (!rule.dwell().isZero() || seeks.stream().anyMatch(watermarks::mayComeLate)) {
-            seeks.forEach(line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
+            seeks.forEach(
+                    line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
         }
         isOnOneBag = byBag.size() == 1;
         truth = new Truth(rule.when(), tracks);
@@ -127,7 +128,8 @@ final class Timeline {
     static List<Effect.Take> eventsIn(List<Effect> effects) {
         List<Effect.Take> events = new ArrayList<>(0);
         for (Effect effect : effects) {
-            if (effect instanceof Effect.Take take && DeviceTupleIds.isSampled(take.entry().id())) {
+            if (effect instanceof Effect.Take take
+                    && DeviceTupleIds.isSampled(take.entry().id())) {
                 events.add(take);
             }
         }
@@ -313,15 +315,20 @@ final class Timeline {
     /** An awaited write hides the earlier changes to its bag that are still on their way. One of those that fails its line was a break. */
     private @Nullable Long revealBreak(Sight sight) {
         Long untilUs = awaitedSinceUs;
-        if (untilUs == null || sight.awaited.stream().noneMatch(write -> write.bag().equals(sight.changed))) {
+        if (untilUs == null
+                || sight.awaited.stream().noneMatch(write -> write.bag().equals(sight.changed))) {
             return null;
         }
         for (List<Track> group : truth.groups()) {
             Track track = group.size() == 1 ? group.get(0) : null;
-            if (track != null && track.bag().equals(sight.changed) && track.last().atUs() < untilUs - 1) {
+            if (track != null
+                    && track.bag().equals(sight.changed)
+                    && track.last().atUs() < untilUs - 1) {
                 Step before = track.last();
                 Step beneath = track.look(tenure.state().shelves(), sight.match);
-                if (track.mayHold(before) && !track.mayHold(beneath) && track.mayHold(track.look(sight.bags, sight.match))) {
+                if (track.mayHold(before)
+                        && !track.mayHold(beneath)
+                        && track.mayHold(track.look(sight.bags, sight.match))) {
                     track.add(beneath.dated(untilUs - 1, false));
                     track.add(before.dated(untilUs, false));
                     return untilUs - 1;

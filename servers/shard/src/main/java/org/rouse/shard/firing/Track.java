@@ -81,7 +81,8 @@ final class Track {
                     .setAtSteadyUs(atUs)
                     .setTooManyTuples(isCrowded)
                     .setTimeIsAGuess(isGuess)
-                    .setUnobserved(isUnobserved() && clusterVersion >= 4).setBlind(watch == Watch.BLIND && clusterVersion >= 4);
+                    .setUnobserved(isUnobserved() && clusterVersion >= 4)
+                    .setBlind(watch == Watch.BLIND && clusterVersion >= 4);
             tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
             return step;
         }
@@ -98,7 +99,7 @@ final class Track {
         bagPatterns = ofItsBag.stream().map(Track::patternOf).toList();
         mayComeLate = watermarks.mayComeLate(line);
         gaps = countGaps(true);
- blindGaps = countGaps(false);
+        blindGaps = countGaps(false);
     }
 
     void begin(Step first) {
@@ -147,14 +148,15 @@ final class Track {
         Step step = at(atUs);
         return step.watch == Watch.BLIND
                 || (at(step.atUs - 1).watch == Watch.BLIND
-                        && (isUnheardAt(step.atUs + Timeline.BLUR_US) || at(step.atUs + Timeline.BLUR_US).atUs > step.atUs));
+                        && (isUnheardAt(step.atUs + Timeline.BLUR_US)
+                                || at(step.atUs + Timeline.BLUR_US).atUs > step.atUs));
     }
 
     boolean wasBlind() {
- return hasAny(step -> step.watch == Watch.BLIND);
- }
+        return hasAny(step -> step.watch == Watch.BLIND);
+    }
 
- boolean stepsAt(long atUs) {
+    boolean stepsAt(long atUs) {
         return at(atUs).atUs == atUs;
     }
 
@@ -173,9 +175,7 @@ final class Track {
 
     /** No step can still come that is older than this. */
     long watermarkUs() {
-        return mayComeLate
-                ? Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag()))
-                : Long.MAX_VALUE;
+        return mayComeLate ? Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag())) : Long.MAX_VALUE;
     }
 
     boolean isUnheardAt(long atUs) {
@@ -272,7 +272,12 @@ final class Track {
     private int countGaps(boolean withUnfollowed) {
         return tenure.state()
                 .shelves()
-                .gaps(bag(), point -> point.equals(Shelves.UNFOLLOWED) ? withUnfollowed : line.is(Line.Verb.NONE) && line.fields().get(0).condition().accepts(Value.of(point)));
+                .gaps(
+                        bag(),
+                        point -> point.equals(Shelves.UNFOLLOWED)
+                                ? withUnfollowed
+                                : line.is(Line.Verb.NONE)
+                                        && line.fields().get(0).condition().accepts(Value.of(point)));
     }
 
     private List<Boolean> fits(List<Entry> tuples) {

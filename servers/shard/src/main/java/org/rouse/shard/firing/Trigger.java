@@ -199,7 +199,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     private boolean lacksABag() {
         for (String bag : watched) {
-            if (tenure.state().shelves().bag(bag) == null || tenure.state().copies().isUnfinished(bag)) {
+            if (tenure.state().shelves().bag(bag) == null
+                    || tenure.state().copies().isUnfinished(bag)) {
                 return true;
             }
         }
@@ -251,7 +252,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             owed.watch(this::holdup);
         }
         Disabled disabled = disabled();
-        if (tenure.isPaused() || (isResuming() && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves()) instanceof Matcher.Solution))) {
+        if (tenure.isPaused()
+                || (isResuming()
+                        && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves())
+                                instanceof Matcher.Solution))) {
             return false;
         }
         if (enabling != null) {
@@ -317,7 +321,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** The bags as they were last heard, with every commit whole, and without some tuples. */
     private Bags view(List<? extends Effect> takes) {
-        Bags shelves = tenure.isPaused() ? firings.unlogged : isResuming() ? UnloggedBags.asLastHeard(tenure) : tenure.state().shelves();
+        Bags shelves = tenure.isPaused()
+                ? firings.unlogged
+                : isResuming()
+                        ? UnloggedBags.asLastHeard(tenure)
+                        : tenure.state().shelves();
         List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);
         return effects.isEmpty()
@@ -409,7 +417,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private List<Effect.Take> eventsTakenBy(Decision commit) {
         List<Effect.Take> events = new ArrayList<>(0);
         for (Op op : commit.getOpsList()) {
-            if (op.getVerb() == Verb.GET && DeviceTupleIds.isSampled(op.getEntry().getId())) {
+            if (op.getVerb() == Verb.GET
+                    && DeviceTupleIds.isSampled(op.getEntry().getId())) {
                 events.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
             }
         }

@@ -72,7 +72,9 @@ final class Truth {
     NavigableSet<Long> times(long fromUs, long untilUs) {
         NavigableSet<Long> times = new TreeSet<>(Set.of(fromUs));
         for (Track track : tracks) {
-            for (int index = track.steps().size() - 1; index >= 0 && track.steps().get(index).atUs() > fromUs; index--) {
+            for (int index = track.steps().size() - 1;
+                    index >= 0 && track.steps().get(index).atUs() > fromUs;
+                    index--) {
                 times.add(track.steps().get(index).atUs());
             }
         }
@@ -88,13 +90,15 @@ final class Truth {
             List<Line> own = when.subList(position, position + Math.max(1, group.size()));
             position += own.size();
             Line first = own.get(0);
-            boolean isGranted = (group.isEmpty() || first.is(Line.Verb.NONE))
-                    && !Collections.disjoint(first.variables(), unbound);
+            boolean isGranted =
+                    (group.isEmpty() || first.is(Line.Verb.NONE)) && !Collections.disjoint(first.variables(), unbound);
             for (Track track : group) {
                 Step step = track.at(atUs);
                 if (met.test(track)) {
                     isGranted = true;
-                } else if (unmet.test(track) ? group.size() == 1 : step.isCrowded() && step.tuples().isEmpty()) {
+                } else if (unmet.test(track)
+                        ? group.size() == 1
+                        : step.isCrowded() && step.tuples().isEmpty()) {
                     return null;
                 } else if (step.isCrowded() && !unmet.test(track)) {
                     isGranted = true;

@@ -45,8 +45,8 @@ final class Verdicts {
         dwellUs = trigger.dwellUs();
         timeline = history.timeline;
         Match first = timeline.current();
- firstBeganUs = first == null ? Track.EVER_US : timeline.beganUs(first);
- }
+        firstBeganUs = first == null ? Track.EVER_US : timeline.beganUs(first);
+    }
 
     void inheritDebt() {
         inheritsDebt = true;
@@ -118,7 +118,9 @@ final class Verdicts {
             if (timeline.truth.mayHold(atUs, track::equals)) {
                 sinceUs = sinceUs == null && timeline.matchAt(atUs) == null ? Long.valueOf(atUs) : sinceUs;
                 sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;
-            } else if (sinceUs != null && sinceUs > Track.EVER_US + 1 && atUs - sinceUs >= Math.max(dwellUs, Timeline.BLUR_US)) {
+            } else if (sinceUs != null
+                    && sinceUs > Track.EVER_US + 1
+                    && atUs - sinceUs >= Math.max(dwellUs, Timeline.BLUR_US)) {
                 return true;
             } else {
                 sinceUs = null;
@@ -170,7 +172,10 @@ final class Verdicts {
                 List<String> unknown = bagsOf(track -> timeline.truth.times(match.beginUs(), match.endUs()).stream()
                         .anyMatch(atUs -> isUnknown(track, match, atUs)));
                 failures.mayHaveMissed(
-                        rule, "nothing shows how " + String.join(", ", unknown) + " stood for some of its time", unknown, needsRecord);
+                        rule,
+                        "nothing shows how " + String.join(", ", unknown) + " stood for some of its time",
+                        unknown,
+                        needsRecord);
             } else {
                 String why = trigger.allShown(match.events()) ? "its match ended" : "its event expired or was taken";
                 failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
@@ -181,8 +186,12 @@ final class Verdicts {
     }
 
     private boolean isSure(Match match) {
-        if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) { return true; }
-        return isSurelyBounded(match, match.beginUs() - 1) && isSurelyBounded(match, match.endUs()) && surelyLasted(match);
+        if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) {
+            return true;
+        }
+        return isSurelyBounded(match, match.beginUs() - 1)
+                && isSurelyBounded(match, match.endUs())
+                && surelyLasted(match);
     }
 
     /** Whether no late step can join the match to another at this time, which is just outside it. */
@@ -214,15 +223,18 @@ final class Verdicts {
     /** Whether no answer can tell any more what the line showed at this time of a match. */
     private boolean isUnknown(Track track, Match match, long atUs) {
         Step step = track.at(atUs);
-        
+
         long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
         return step.isUnobserved()
-                || (!timeline.isOnOneBag && (step.isGuess() || (track.isForgottenAt(fromUs) && !(timeline.isHead(match) && track.stepsAt(match.endUs())))));
+                || (!timeline.isOnOneBag
+                        && (step.isGuess()
+                                || (track.isForgottenAt(fromUs)
+                                        && !(timeline.isHead(match) && track.stepsAt(match.endUs())))));
     }
 
     private boolean isShortByTheDate(Match match) {
         Long crossedWallUs = history.crossedWallUs(match);
- return crossedWallUs != null
+        return crossedWallUs != null
                 && match.endUs() - timeline.beganUs(match) < dwellUs
                 && tenure.wallUs(match.endUs()) - crossedWallUs < dwellUs;
     }
@@ -230,7 +242,8 @@ final class Verdicts {
     /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */
     private boolean judge(Takeover takeover) {
         Match match = timeline.matchAt(takeover.atUs());
-        if (match == null || !takeover.mayBeANewMatch()
+        if (match == null
+                || !takeover.mayBeANewMatch()
                 || history.settledWithin(match.beginUs(), takeover.atUs()) == null
                 || history.settledWithin(takeover.atUs(), takeover.untilUs()) != null) {
             return true;
@@ -266,7 +279,7 @@ final class Verdicts {
                 .filter(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())
                 .toList();
         doubts.forEach(inquiries::askAfterRepeat);
-if (doubts.isEmpty()) {
+        if (doubts.isEmpty()) {
             failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
             firsts.headSet(firsts.last()).clear();
             history.touch();
@@ -282,6 +295,11 @@ if (doubts.isEmpty()) {
     }
 
     private List<String> bagsOf(Predicate<Track> lines) {
-        return timeline.tracks.stream().filter(lines).map(Track::bag).distinct().sorted().toList();
+        return timeline.tracks.stream()
+                .filter(lines)
+                .map(Track::bag)
+                .distinct()
+                .sorted()
+                .toList();
     }
 }

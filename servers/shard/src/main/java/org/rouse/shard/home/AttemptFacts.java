@@ -62,7 +62,8 @@ final class AttemptFacts {
         long commits = tenure.state().committed();
         Decision decision = decide(
                 work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed),
-                work.owner().withDoubt(attempt())
+                work.owner()
+                        .withDoubt(attempt())
                         .setOutcome(Outcome.COMMITTED)
                         .addAllOps(ops)
                         .setVoteAgeMs(tenure.clusterVersion() >= StaleVotes.VERSION ? voteAgeMs : 0));

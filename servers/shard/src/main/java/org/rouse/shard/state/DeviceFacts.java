@@ -44,7 +44,7 @@ final class DeviceFacts {
         DeviceState device = state.device(name);
         // A device that joins after a pause has gone on observing. Any other has lost its memory, or is new hardware.
         device.joinedBlind = state.factVersion >= 4 && device.incarnation > 0 && device.beforeResume == null;
-device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
+        device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
         state.heard.forget(name);
         device.nonce = joined.getNonce();
@@ -128,8 +128,12 @@ device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnati
                 state.plan.devices().get(sampled.getDevice()), sample, state.factVersion);
         if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings)
                 && observes(state, sampled.getDevice())) {
-            boolean wentOnObserving = state.factVersion >= 4 && sample.getKind() == Sample.Kind.BOOT && sample.getNumber() == 1 && !device.joinedBlind;
-            state.shelves.noteGap(sampled.getDevice(), wentOnObserving ? Shelves.UNFOLLOWED : Shelves.ALL_POINTS, state.factVersion);
+            boolean wentOnObserving = state.factVersion >= 4
+                    && sample.getKind() == Sample.Kind.BOOT
+                    && sample.getNumber() == 1
+                    && !device.joinedBlind;
+            state.shelves.noteGap(
+                    sampled.getDevice(), wentOnObserving ? Shelves.UNFOLLOWED : Shelves.ALL_POINTS, state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);

@@ -27,7 +27,7 @@ public final class DeviceState {
     int incarnation;
     long nonce;
     boolean mustJoin;
- boolean joinedBlind;
+    boolean joinedBlind;
     boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
@@ -91,7 +91,7 @@ public final class DeviceState {
         incarnation = other.incarnation;
         nonce = other.nonce;
         mustJoin = other.mustJoin;
- joinedBlind = other.joinedBlind;
+        joinedBlind = other.joinedBlind;
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
@@ -121,7 +121,7 @@ public final class DeviceState {
         incarnation = image.getIncarnation();
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
- joinedBlind = image.getJoinedBlind();
+        joinedBlind = image.getJoinedBlind();
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
@@ -155,7 +155,8 @@ public final class DeviceState {
                 .setName(name)
                 .setIncarnation(incarnation)
                 .setNonce(nonce)
-                .setMustJoin(mustJoin).setJoinedBlind(joinedBlind)
+                .setMustJoin(mustJoin)
+                .setJoinedBlind(joinedBlind)
                 .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)
                 .setSampledSteadyUs(sampledUs)

@@ -23,7 +23,9 @@ public final class RulePasts {
             RulePast.Line line = news.getLines(index);
             List<RulePast.Step> earlier =
                     index < before.getLinesCount() ? before.getLines(index).getStepsList() : List.of();
-            past.addLines(line.toBuilder().clearKept().clearSteps()
+            past.addLines(line.toBuilder()
+                    .clearKept()
+                    .clearSteps()
                     .addAllSteps(earlier.subList(Math.max(0, earlier.size() - line.getKept()), earlier.size()))
                     .addAllSteps(line.getStepsList()));
         }

@@ -100,7 +100,11 @@ public final class ShardState {
                 DeviceFacts.noteOutage(this, fact.getTookOver());
                 if (fact.getTookOver().getAfterOutage()) {
                     StageTimings.noteOutage(this);
-                    if (format >= 4) { pasts.noteOutage(); } else { pasts.forgetAll(); }
+                    if (format >= 4) {
+                        pasts.noteOutage();
+                    } else {
+                        pasts.forgetAll();
+                    }
                     marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
                             ? mark.toBuilder().clearFiredSteadyUs().build()
                             : mark.toBuilder()

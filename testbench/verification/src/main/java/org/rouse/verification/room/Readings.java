@@ -30,14 +30,14 @@ final class Readings {
     private final History history;
     private final DeviceHistory device;
     /** By {@code sample} line. One that was never published is missing. */
-    private final Map<DeviceLine, Long> loggedUs = new IdentityHashMap<>();
+    private final IdentityHashMap<DeviceLine, Long> loggedUs = new IdentityHashMap<>();
 
     /** {@code shownUs} tells when a {@code publish} line became readable, or gives {@link Spans#FOREVER_US}. */
     Readings(History history, DeviceHistory device, ToLongFunction<DeviceLine> shownUs) {
         this.history = history;
         this.device = device;
         Map<Mark, DeviceLine> samples = new HashMap<>();
-        Map<DeviceLine, DeviceLine> sampleOf = new IdentityHashMap<>();
+        IdentityHashMap<DeviceLine, DeviceLine> sampleOf = new IdentityHashMap<>();
         List<DeviceLine> published = new ArrayList<>();
         for (DeviceLine line : device.lines()) {
             Mark mark = new Mark(line.row(), line.tuple());

@@ -29,7 +29,7 @@ final class When {
 
     private final List<List<Line>> groups;
     private final Set<String> signature;
-    private final Map<Line, Source> sources = new IdentityHashMap<>();
+    private final IdentityHashMap<Line, Source> sources = new IdentityHashMap<>();
     private final Map<Source, List<Line.Seek>> lines = new LinkedHashMap<>();
 
     /** {@code signature} has the variables that {@code do} uses. */
