@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +49,10 @@ final class Outputs {
     /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
     private boolean adopting;
 
+    /** The file's records by name, and the points whose records are out of date. */
+    private final Map<String, WrittenOutputs.Output> records = new TreeMap<>();
+
+    private final Set<Integer> unstored = new HashSet<>();
     private boolean outrunsTheDisk;
     private @Nullable List<KnownOutput> known;
 
@@ -63,13 +66,13 @@ final class Outputs {
         signals = new Signals(equipment, stored);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();
-        Map<String, WrittenOutputs.Output> records = new HashMap<>();
+        Map<String, WrittenOutputs.Output> found = new HashMap<>();
         logged.stream()
                 .filter(KnownOutput::hasValue)
-                .forEach(output -> records.put(output.getPoint(), OutputRecords.recalled(output)));
-        records.putAll(OutputRecords.migrated(stored));
+                .forEach(output -> found.put(output.getPoint(), OutputRecords.recalled(output)));
+        found.putAll(OutputRecords.migrated(stored));
         for (int point : equipment.where(Equipment.Point::isActuator)) {
-            WrittenOutputs.Output record = records.get(equipment.nameOf(point));
+            WrittenOutputs.Output record = found.get(equipment.nameOf(point));
             boolean applies = record != null
                     && (record.getPlace() == 0
                             || record.getPlace() == equipment.point(point).place());
@@ -319,6 +322,7 @@ final class Outputs {
             handBack();
         }
         if (!signals.stored().equals(stored) || overrides().count() != overridden) {
+            unstored.addAll(unsettled.keySet());
             touch();
         }
     }
@@ -373,6 +377,7 @@ final class Outputs {
     private void put(int point, Actuator output) {
         if (!output.equals(all.put(point, output))) {
             unsettled.compute(point, (same, before) -> output.state() instanceof Actuator.Standing ? null : output);
+            unstored.add(point);
             touch();
         }
     }
@@ -383,9 +388,12 @@ final class Outputs {
     }
 
     private WrittenOutputs contents() {
-        Map<String, WrittenOutputs.Output> records = new LinkedHashMap<>();
-        all.forEach((point, output) -> OutputRecords.stored(equipment.point(point), output, hasOtherWriter(point))
-                .ifPresent(record -> records.put(equipment.nameOf(point), record)));
+        for (int point : unstored) {
+            records.compute(equipment.nameOf(point), (same, before) -> OutputRecords.stored(
+                            equipment.point(point), at(point), hasOtherWriter(point))
+                    .orElse(null));
+        }
+        unstored.clear();
         return OutputRecords.file(equipment, records, signals.stored(), adopting);
     }
 }

@@ -23,6 +23,9 @@ import org.rouse.proxy.Actuator.Taken;
  * </ol>
  */
 final class Reconciler {
+    /** A join may owe thousands of lines, and looking back at them all before each would take their square. */
+    private static final int MOST_EARLIER_LINES = 16;
+
     private Reconciler() {}
 
     /**
@@ -132,8 +135,8 @@ final class Reconciler {
 
     /** A line rests on those before it: a pump is not started behind a valve that somebody has closed. */
     private static Stream<Integer> lookedAtBefore(Situation now, Write write) {
-        Stream<Integer> earlier =
-                write.command.endsHold() ? Stream.of() : now.lines.stream().takeWhile(point -> point != write.point);
+        int place = write.command.endsHold() ? 0 : now.lines.indexOf(write.point);
+        Stream<Integer> earlier = now.lines.subList(Math.max(0, place - MOST_EARLIER_LINES), place).stream();
         return Stream.of(now.sight.guards.stream(), earlier, Stream.of(write.point))
                 .flatMap(points -> points);
     }

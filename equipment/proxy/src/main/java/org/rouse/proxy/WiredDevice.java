@@ -348,7 +348,11 @@ final class WiredDevice {
         if (driver.answers()) {
             boolean mayWriteSoon = !watched.isEmpty()
                     || (outputs.isBusy() && outputs.override().isEmpty());
-            lease.speak(memory.incarnation(), outputs.known(), mayWriteSoon);
+            lease.speak(
+                    memory.incarnation(),
+                    outputs::known,
+                    mayWriteSoon,
+                    !outputs.lines().isEmpty());
         }
         if (!store.hangs()) {
             talk.speak(nonce);

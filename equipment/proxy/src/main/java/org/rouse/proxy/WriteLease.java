@@ -2,6 +2,7 @@ package org.rouse.proxy;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
@@ -68,9 +69,16 @@ final class WriteLease {
         return isHeld() || (watchedSinceUs < untilUs && isWatching());
     }
 
-    /** Asks for a lease if a write may be near or the watch has been broken, and whenever the shard lacks what has been written. */
-    void speak(int incarnation, List<KnownOutput> outputs, boolean mayWriteSoon) {
+    /**
+     * Asks for a lease if a write may be near or the watch has been broken, and whenever the shard lacks what has been written. In the
+     * middle of a part that is told twice a second, or the log would get all the outputs for each line.
+     */
+    void speak(int incarnation, Supplier<List<KnownOutput>> known, boolean mayWriteSoon, boolean isMidPart) {
         long nowUs = loop.nowUs();
+        if (isMidPart && isHeld() && incarnation == toldIncarnation && nowUs - askedUs < ASK_AGAIN_US) {
+            return;
+        }
+        List<KnownOutput> outputs = known.get();
         boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
         boolean wanted = watchIsNew || (mayWriteSoon && nowUs >= renewUs);
         boolean differs = !outputs.equals(told);
