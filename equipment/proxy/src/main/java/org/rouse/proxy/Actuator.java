@@ -175,8 +175,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             return seen.atUs < taken.untilUs ? this : notKept(seen);
         }
         if (stood == null) {
-            boolean isBaseline = state instanceof Owed && point.reading() == Reading.DIRECT;
-            return isBaseline ? new Actuator(wanted, new Stood(Command.of(value), value), inDoubt, state) : this;
+            // What may be written over is what the register shows now, and not what somebody sets later.
+            return state instanceof Owed
+                    ? new Actuator(wanted, new Stood(Command.of(value), value), inDoubt, state)
+                    : this;
         }
         if (wanted != null && wanted.value.equals(stood.command.value) && !(state instanceof Owed)) {
             boolean drifts = point.reading() == Reading.FEEDBACK && isNotKept();

@@ -276,11 +276,9 @@ final class Outputs {
             return Optional.of("it is under local control");
         }
         return overrides().findFirst().map(point -> {
-            Actuator.Stood stood = at(point).stood();
+            Command wanted = at(point).wanted();
             return equipment.nameOf(point) + " is " + ((Changed) at(point).state()).reading()
-                    + (stood == null
-                            ? ""
-                            : ", and was last commanded to " + stood.command().value());
+                    + (wanted == null ? "" : ", and is commanded to " + wanted.value());
         });
     }
 

@@ -138,6 +138,23 @@ class ReadBackTest {
     }
 
     @Test
+    void aChangeAtFeedbackAfterAHandBackThatWaitsForTheDiskIsANewOverride() {
+        read(SPEED, Reading.FEEDBACK);
+        rig.registers[SPEED] = 30;
+        rig.pass(2_000);
+        rig.diskHangs = true;
+        rig.handBack();
+        rig.pass(2_000);
+        rig.registers[SPEED] = 70;
+        rig.pass(2_000);
+        rig.diskHangs = false;
+        rig.pass(3_000);
+
+        assertThat(rig.writes).isEmpty();
+        assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    @Test
     void theWritesOfASafetyPartAreUrgent() {
         rig.urgencies.clear();
         rig.perform(put(SPEED, 80));
