@@ -4,7 +4,7 @@
 restore had left unknown. The first acted and forgot, and the others undid its conclusions. Firing had had 58 bugs, and a quarter of the later ones came from fixes.
 Of 1,000 random histories with jams, 11 got a wrong record. [The oracle](match-oracle.md) failed 28 of 600 rooms.
 
-**Design.** Each line keeps its steps, dated in the room, and a watermark. The matches are a function of those (`Timeline`, `Truth`), and are worked out again from a late step on.
+**Design.** Each line keeps its steps, dated in the room, and a watermark. The matches are a function of those (`MatchTimeline`, `WhenTruth`), and are worked out again from a late step on.
 The rule remembers its last commit and which matches are settled, each by a time within the match, since either end can move (`MatchHistory`).
 
 | question | answer |

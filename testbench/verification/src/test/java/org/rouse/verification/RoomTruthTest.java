@@ -1,9 +1,9 @@
 package org.rouse.verification;
 
-import static org.rouse.verification.Ward.BOTH;
-import static org.rouse.verification.Ward.EITHER;
-import static org.rouse.verification.Ward.ONE;
-import static org.rouse.verification.Ward.TWO;
+import static org.rouse.verification.WardRecord.BOTH;
+import static org.rouse.verification.WardRecord.EITHER;
+import static org.rouse.verification.WardRecord.ONE;
+import static org.rouse.verification.WardRecord.TWO;
 import static org.rouse.verification.checks.Check.HONEST_DOUBT;
 import static org.rouse.verification.checks.Check.MATCH_TIMING;
 import static org.rouse.verification.checks.Check.NO_FALSE_MISS;
@@ -33,8 +33,9 @@ class RoomTruthTest {
 
     @Test
     void aSafetyRuleMayDoubtABreakOnlyUntilItsAlternativesHaveHadTimeToAnswer() {
-        Ward quick =
-                new Ward("priority safety; when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        WardRecord quick = new WardRecord("priority safety; when; " + EITHER)
+                .shows(10, ONE, 1)
+                .commits(10.1, ONE);
         quick.shows(30, ONE, 0).shows(30.2, ONE, 1).mayRepeat(30.3, ONE, TWO).isLegal();
         quick.shows(50, ONE, 0).shows(60, ONE, 1).mayRepeat(60.1, ONE, TWO).breaks(HONEST_DOUBT, "nothing kept it");
     }
@@ -64,7 +65,7 @@ class RoomTruthTest {
 
     @Test
     void aMatchThatNoSensorHadPowerToSeeIsOwedNothing() {
-        new Ward("when; " + EITHER)
+        new WardRecord("when; " + EITHER)
                 .dies(5, ONE)
                 .unseen(10, ONE, 1)
                 .unseen(30, ONE, 0)
@@ -73,7 +74,7 @@ class RoomTruthTest {
 
     @Test
     void twoMatchesInOneOutageOfAllCoordinatorsNeedARecordEach() {
-        Ward ward = new Ward("when; " + BOTH).shows(5, ONE, 1);
+        WardRecord ward = new WardRecord("when; " + BOTH).shows(5, ONE, 1);
         for (int number = 1; number <= 3; number++) {
             ward.story.fault(8_000, 60_000, "kill", Target.COORDINATOR, "coordinator-" + number);
         }
@@ -84,20 +85,21 @@ class RoomTruthTest {
 
     @Test
     void readingsThatOnlyArrivedTogetherAreNoMissedMatch() {
-        Ward ward = new Ward("when; " + BOTH).jam(8, 50, ONE).jam(8, 50, TWO);
+        WardRecord ward = new WardRecord("when; " + BOTH).jam(8, 50, ONE).jam(8, 50, TWO);
         ward.shows(10, ONE, 1, 51).shows(20, ONE, 0, 53).shows(25, TWO, 1, 52).shows(35, TWO, 0, 52);
         ward.isLegal().missed(52.1).breaks(NO_FALSE_MISS, "no match");
     }
 
     @Test
     void aMatchShorterThanItsTimerIsNotMissed() {
-        Ward ward = new Ward("when for 12s; " + BOTH).shows(5, ONE, 1).jam(8, 50, TWO);
+        WardRecord ward =
+                new WardRecord("when for 12s; " + BOTH).shows(5, ONE, 1).jam(8, 50, TWO);
         ward.shows(10, TWO, 1, 51).shows(18, TWO, 0, 51).isLegal().missed(51.1).breaks(NO_FALSE_MISS, "no match");
     }
 
     @Test
     void aRecordThatALaterCommitTakesBackIsFalse() {
-        Ward ward = new Ward("when; " + EITHER).jam(5, 60, ONE).jam(5, 62, TWO);
+        WardRecord ward = new WardRecord("when; " + EITHER).jam(5, 60, ONE).jam(5, 62, TWO);
         ward.shows(10, ONE, 1, 61).shows(50, ONE, 0, 61).shows(40, TWO, 1, 63);
         ward.commits(63.1, TWO).shows(100, TWO, 0).isLegal().missed(61.1).breaks(NO_FALSE_MISS, "no match");
     }
@@ -109,20 +111,23 @@ class RoomTruthTest {
 
     @Test
     void aMatchThatStillLastsIsNotMissedYet() {
-        Ward ward = new Ward("when; " + BOTH).shows(5, ONE, 1).shows(10, TWO, 1).shows(50, TWO, 0);
+        WardRecord ward = new WardRecord("when; " + BOTH)
+                .shows(5, ONE, 1)
+                .shows(10, TWO, 1)
+                .shows(50, TWO, 0);
         ward.missed(30).breaks(NO_FALSE_MISS, "no match");
     }
 
     @Test
     void aTimerThatAJammedDetectorOnlySeemedToCarryIsEarly() {
-        Ward ward = new Ward("when for 60s; " + EITHER).jam(18, 90, ONE);
+        WardRecord ward = new WardRecord("when for 60s; " + EITHER).jam(18, 90, ONE);
         ward.shows(10, ONE, 1).shows(20, ONE, 0, 91).shows(30, TWO, 1);
         ward.commits(70.1, TWO).breaks(MATCH_TIMING, "in the room for only 40100 ms");
     }
 
     @Test
     void alternativesThatTakeTurnsCarryATimer() {
-        Ward ward = new Ward("when for 60s; " + EITHER);
+        WardRecord ward = new WardRecord("when for 60s; " + EITHER);
         ward.shows(10, ONE, 1)
                 .shows(30, TWO, 1)
                 .shows(40, ONE, 0)
@@ -139,18 +144,23 @@ class RoomTruthTest {
 
     @Test
     void aSilenceThatWasOverLongBeforeExcusesNoDoubt() {
-        Ward ward = new Ward("when; " + BOTH).jam(5, 10, ONE).shows(100, TWO, 1).shows(110, TWO, 0);
+        WardRecord ward = new WardRecord("when; " + BOTH)
+                .jam(5, 10, ONE)
+                .shows(100, TWO, 1)
+                .shows(110, TWO, 0);
         ward.mayHaveMissed(125, ONE).breaks(HONEST_DOUBT, "nothing kept it from being heard");
     }
 
     @Test
     void aSilentDeviceExcusesNoDoubtThatTheOthersSettle() {
-        new Ward("when; " + BOTH).jam(5, 90, ONE).mayHaveMissed(50, ONE).breaks(HONEST_DOUBT, "rule one out");
+        new WardRecord("when; " + BOTH).jam(5, 90, ONE).mayHaveMissed(50, ONE).breaks(HONEST_DOUBT, "rule one out");
     }
 
     @Test
     void aFirstCommitCannotBeARepeat() {
-        Ward ward = new Ward("priority safety; when; " + EITHER).jam(5, 90, ONE).shows(10, TWO, 1);
+        WardRecord ward = new WardRecord("priority safety; when; " + EITHER)
+                .jam(5, 90, ONE)
+                .shows(10, TWO, 1);
         ward.mayRepeat(10.1, TWO, ONE).breaks(HONEST_DOUBT, "never committed");
     }
 
@@ -162,15 +172,17 @@ class RoomTruthTest {
 
     @Test
     void anEditedRuleMayFireAgainForTheMatchThatLasts() {
-        Ward ward =
-                new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE).commits(30.1, ONE);
+        WardRecord ward = new WardRecord("when; " + EITHER)
+                .shows(10, ONE, 1)
+                .commits(10.1, ONE)
+                .commits(30.1, ONE);
         ward.breaks(ONCE_A_MATCH, "twice").story.fault(30_000, 30_050, "edit", Target.RULE, "smoke");
         ward.isLegal();
     }
 
     /** The first detector clears at 50 s and fits again at 60 s. The second has fitted since 40 s, unheard. */
-    private static Ward lateHandover(String options) {
-        Ward ward = new Ward(options + "when; " + EITHER)
+    private static WardRecord lateHandover(String options) {
+        WardRecord ward = new WardRecord(options + "when; " + EITHER)
                 .jam(30, 85, TWO)
                 .shows(10, ONE, 1)
                 .commits(10.1, ONE);
@@ -178,20 +190,22 @@ class RoomTruthTest {
     }
 
     /** The first detector has fired and is jammed, when the second comes to fit at 40 s. */
-    private static Ward silentCarrier(String options) {
-        Ward ward = new Ward(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+    private static WardRecord silentCarrier(String options) {
+        WardRecord ward =
+                new WardRecord(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
         return ward.jam(20, 90, ONE).shows(40, TWO, 1);
     }
 
     /** The first detector has fired and clears at 30 s, so long before the second comes to fit. */
-    private static Ward handover(double gapS) {
-        Ward ward = new Ward("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+    private static WardRecord handover(double gapS) {
+        WardRecord ward = new WardRecord("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
         return ward.shows(30, ONE, 0).shows(30 + gapS, TWO, 1).shows(60, TWO, 0);
     }
 
     /** The first detector has fired and dies, its fire goes out, and the second sees another at 100 s. */
-    private static Ward deadDetector(String options) {
-        Ward ward = new Ward(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+    private static WardRecord deadDetector(String options) {
+        WardRecord ward =
+                new WardRecord(options + "when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
         return ward.dies(20, ONE).unseen(30, ONE, 0).shows(100, TWO, 1);
     }
 }

@@ -7,20 +7,20 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 
 /**
- * A rule's {@link Timeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
+ * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
  * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind time to account for.
  */
 final class MatchHistory {
-    final Timeline timeline;
+    final MatchTimeline timeline;
 
     private final Tenure tenure;
     private final long id;
@@ -55,12 +55,12 @@ final class MatchHistory {
             long id,
             Rule rule,
             RulePast past,
-            Timeline.Sight sight,
+            MatchTimeline.Sight sight,
             long startUs) {
         this.tenure = tenure;
         this.id = id;
 
-        timeline = new Timeline(tenure, watermarks, rule, past, sight, startUs);
+        timeline = new MatchTimeline(tenure, watermarks, rule, past, sight, startUs);
         isInTheLog = tenure.state().pasts().of(id).getLinesCount() > 0;
         hasAlternatives = Alternatives.occurIn(rule.when());
         hasNews = past.getLinesCount() == 0;
@@ -111,7 +111,7 @@ final class MatchHistory {
 
     /** Gives the time of the oldest new step, or null if there is none. */
     @Nullable
-    Long observe(Timeline.Sight sight) {
+    Long observe(MatchTimeline.Sight sight) {
         Long fromUs = timeline.observe(sight, isSpent);
         isSpent = false;
         hasNews |= fromUs != null;

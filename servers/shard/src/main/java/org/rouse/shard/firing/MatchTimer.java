@@ -2,8 +2,8 @@ package org.rouse.shard.firing;
 
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Takeovers.Takeover;
-import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
@@ -31,8 +31,8 @@ final class MatchTimer {
     }
 
     /** @param takeover the newest that nobody has vouched for, if it counts */
-    long sinceUs(Matches derived, Match match, @Nullable Takeover takeover) {
-        Timeline timeline = derived.timeline;
+    long sinceUs(DerivedMatches derived, Match match, @Nullable Takeover takeover) {
+        MatchTimeline timeline = derived.timeline;
         long sinceUs = Math.max(timeline.beganUs(match), takeover == null ? Track.EVER_US : takeover.atUs());
         if (trigger.dwellUs() == 0) {
             return sinceUs;
@@ -51,7 +51,7 @@ final class MatchTimer {
         return lastSinceUs;
     }
 
-    boolean isNearlyDue(Matches derived, Match match) {
+    boolean isNearlyDue(DerivedMatches derived, Match match) {
         return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.tenure.steadyUs() < NEARLY_DUE_US;
     }
 
@@ -89,7 +89,7 @@ final class MatchTimer {
     }
 
     /** The end of the last time in which the match rested on a line that nobody watched. */
-    private static long observedSinceUs(Timeline timeline, Match match) {
+    private static long observedSinceUs(MatchTimeline timeline, Match match) {
         if (timeline.tracks.stream().noneMatch(track -> track.hasAny(Step::isUnobserved))) {
             return Track.EVER_US;
         }

@@ -20,8 +20,8 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Takeovers.Takeover;
-import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -64,7 +64,7 @@ final class MatchTrigger extends Trigger {
     }
 
     @Override
-    void follow(Matches derived, Matcher.@Nullable Solution solution) {
+    void follow(DerivedMatches derived, Matcher.@Nullable Solution solution) {
         Long restingUs = tenure.state().restingSinceUs(id);
         if (isUndated(restingUs)) {
             dateRest();
@@ -101,7 +101,7 @@ final class MatchTrigger extends Trigger {
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
         } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
             // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
-            if (tenure.steadyUs() - (changedUs != null ? changedUs : tenure.steadyUs()) < Timeline.BLUR_US) {
+            if (tenure.steadyUs() - (changedUs != null ? changedUs : tenure.steadyUs()) < MatchTimeline.BLUR_US) {
                 derived.history.outdate();
             }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
@@ -119,8 +119,9 @@ final class MatchTrigger extends Trigger {
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), takeover.unheard());
         } else {
             rest(commit);
-            long leftUs =
-                    takeover == null ? 0 : takeover.atUs() + Math.max(dwellUs(), Timeline.BLUR_US) - tenure.steadyUs();
+            long leftUs = takeover == null
+                    ? 0
+                    : takeover.atUs() + Math.max(dwellUs(), MatchTimeline.BLUR_US) - tenure.steadyUs();
             if (leftUs > 0) {
                 waitFor(leftUs);
             }
@@ -136,7 +137,7 @@ final class MatchTrigger extends Trigger {
     private record Due(long sinceUs, long atUs, TupleData signature, boolean isFirst) {}
 
     /** The last commit, if it is this match's. A break that the bags never showed counts only if it is longer than the error of its times. */
-    private @Nullable Mark commitIn(Matches derived, Match match) {
+    private @Nullable Mark commitIn(DerivedMatches derived, Match match) {
         Mark last = derived.history.lastCommit();
         Mark shown = tenure.state().mark(id);
         if (last == null || match.contains(last.getFiredSteadyUs()) || shown == null || !shown.getFired()) {
@@ -154,7 +155,7 @@ final class MatchTrigger extends Trigger {
     }
 
     /** The newest in this match since its commit, if that still keeps the match up by itself. */
-    private static @Nullable Takeover lastingTakeover(Matches derived, Match match, @Nullable Mark commit) {
+    private static @Nullable Takeover lastingTakeover(DerivedMatches derived, Match match, @Nullable Mark commit) {
         Takeover newest = null;
         for (Takeover takeover : derived.takeovers.open()) {
             if (takeover.lasts()
@@ -183,7 +184,7 @@ final class MatchTrigger extends Trigger {
     }
 
     /** So that the next commit of a {@code safety} rule is in doubt only if an alternative really cannot be heard. */
-    private void askAfterTheEnd(Matches derived, @Nullable Match match) {
+    private void askAfterTheEnd(DerivedMatches derived, @Nullable Match match) {
         Mark last =
                 rule.priority() == Priority.SAFETY && choice.hasAlternatives() ? derived.history.lastCommit() : null;
         Match ended = last == null ? null : derived.timeline.matchAt(last.getFiredSteadyUs());
@@ -202,7 +203,7 @@ final class MatchTrigger extends Trigger {
         pace.cameToRest();
     }
 
-    private void endMatch(Matches derived) {
+    private void endMatch(DerivedMatches derived) {
         timer.clear();
         cancel(MATCH_ENDED);
         OwedFiring last = owed;
@@ -229,7 +230,7 @@ final class MatchTrigger extends Trigger {
     }
 
     /** Waits out {@code when for}, the readings that may show the match to have fired, and {@code at most every}. */
-    private void fireWhenDue(Matches derived, Match match, Due due, List<String> carriers) {
+    private void fireWhenDue(DerivedMatches derived, Match match, Due due, List<String> carriers) {
         long nowUs = tenure.steadyUs();
         List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match.beginUs()) : List.of();
         boolean awaitsBridge = !bridges.isEmpty() && derived.inquiries.awaitsBridge(match.beginUs(), bridges);
@@ -268,7 +269,7 @@ final class MatchTrigger extends Trigger {
     }
 
     /** The bags that have not been heard since the last commit's match seemed to end, and may have kept it up until this time. */
-    private List<String> mayHaveBridged(Matches derived, long untilUs) {
+    private List<String> mayHaveBridged(DerivedMatches derived, long untilUs) {
         Mark last = derived.history.lastCommit();
         return last == null || last.getFiredSteadyUs() >= untilUs
                 ? List.of()
@@ -276,7 +277,7 @@ final class MatchTrigger extends Trigger {
     }
 
     /** Only a {@code safety} rule asks its alternatives when a match ends. Another's may be quiet for ten minutes with nothing wrong. */
-    private boolean isWorthADoubt(Timeline timeline, String bag) {
+    private boolean isWorthADoubt(MatchTimeline timeline, String bag) {
         return rule.priority() == Priority.SAFETY
                 || timeline.tracks.stream().anyMatch(track -> track.bag().equals(bag) && track.wasBlind())
                 || firings.watermarks.isOutOfTouch(bag);
@@ -331,7 +332,7 @@ final class MatchTrigger extends Trigger {
 
     @Override
     public Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
-        Timeline timeline = history().timeline;
+        MatchTimeline timeline = history().timeline;
         Match current = timeline.current();
         long vouchedUs =
                 current == null ? Track.EVER_US : timeline.newestStepUs(current, track -> choice.reads(track.line));

@@ -9,7 +9,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 
@@ -39,7 +39,7 @@ final class QueueTrigger extends Trigger {
     }
 
     @Override
-    void follow(Matches derived, Matcher.@Nullable Solution oldest) {
+    void follow(DerivedMatches derived, Matcher.@Nullable Solution oldest) {
         accountForPassedOver(derived);
         List<Effect> takes = new ArrayList<>(gone);
         int bound = 0;
@@ -84,7 +84,7 @@ final class QueueTrigger extends Trigger {
     }
 
     /** If the other transaction has taken them, they have been served. */
-    private void accountForPassedOver(Matches derived) {
+    private void accountForPassedOver(DerivedMatches derived) {
         Match passed = passedOver;
         passedOver = null;
         if (passed != null
@@ -107,9 +107,9 @@ final class QueueTrigger extends Trigger {
     }
 
     /** Only the match at the head of the queue is owed a firing. The others are matches once it is their turn. */
-    private void followForemost(Matches derived, @Nullable Match head) {
+    private void followForemost(DerivedMatches derived, @Nullable Match head) {
         List<Effect> bound = underWay.isEmpty() ? null : underWay.get(0).takes();
-        List<Effect.Take> events = bound == null ? List.of() : Timeline.eventsIn(bound);
+        List<Effect.Take> events = bound == null ? List.of() : MatchTimeline.eventsIn(bound);
         if (head == null) {
             dropOwed();
             return;

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Track.Step;
 
 /**
@@ -20,7 +20,7 @@ import org.rouse.shard.firing.Track.Step;
  * blind time, and fits as before, takes over from itself, and nobody can vouch for that.
  */
 final class Takeovers {
-    private final Timeline timeline;
+    private final MatchTimeline timeline;
     private final List<List<Track>> groups;
     private final List<Track> alternatives;
 
@@ -59,13 +59,13 @@ final class Takeovers {
             return Stream.concat(
                             carriers.stream().filter(carrier -> carrier.isUnheardAt(atUs)),
                             Stream.of(joiner)
-                                    .filter(self ->
-                                            before == Track.Watch.BLIND && self.isUnheardAt(atUs + Timeline.BLUR_US)))
+                                    .filter(self -> before == Track.Watch.BLIND
+                                            && self.isUnheardAt(atUs + MatchTimeline.BLUR_US)))
                     .toList();
         }
     }
 
-    Takeovers(Timeline timeline) {
+    Takeovers(MatchTimeline timeline) {
         this.timeline = timeline;
         groups = timeline.truth.groups();
         alternatives = groups.stream()

@@ -148,8 +148,8 @@ final class Track {
         Step step = at(atUs);
         return step.watch == Watch.BLIND
                 || (at(step.atUs - 1).watch == Watch.BLIND
-                        && (isUnheardAt(step.atUs + Timeline.BLUR_US)
-                                || at(step.atUs + Timeline.BLUR_US).atUs > step.atUs));
+                        && (isUnheardAt(step.atUs + MatchTimeline.BLUR_US)
+                                || at(step.atUs + MatchTimeline.BLUR_US).atUs > step.atUs));
     }
 
     boolean wasBlind() {
@@ -200,7 +200,7 @@ final class Track {
         }
         List<Entry> witness = match == null
                 ? List.of()
-                : List.of(Timeline.eventsIn(match.effects()).stream()
+                : List.of(MatchTimeline.eventsIn(match.effects()).stream()
                         .filter(event -> event.bag().equals(bag()))
                         .map(Effect.Take::entry)
                         .findFirst()

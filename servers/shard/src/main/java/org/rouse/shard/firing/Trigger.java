@@ -25,7 +25,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.battery.Spender;
-import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Culprit;
@@ -79,7 +79,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     OwedFiring owed;
 
     /** Null until its bags first show something that can be trusted. */
-    private @Nullable Matches matches;
+    private @Nullable DerivedMatches matches;
 
     /** What the rule's earlier text owed for the match that this one finds. */
     private @Nullable OwedFiring inherited;
@@ -162,8 +162,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
         // Only a timer needs to know when a minute that is shown late began.
         boolean isDated = !changed.equals(Names.CLOCK) || dwellUs() > 0;
-        Timeline.Sight sight = new Timeline.Sight(changed, isDated ? changedUs : null, view(gone), awaited(), solution);
-        Matches derived = matches != null ? matches : begin(sight);
+        MatchTimeline.Sight sight =
+                new MatchTimeline.Sight(changed, isDated ? changedUs : null, view(gone), awaited(), solution);
+        DerivedMatches derived = matches != null ? matches : begin(sight);
         derived.observe(sight);
         follow(derived, solution);
         derived.conclude();
@@ -183,8 +184,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         };
     }
 
-    private Matches begin(Timeline.Sight sight) {
-        Matches derived = Matches.of(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
+    private DerivedMatches begin(MatchTimeline.Sight sight) {
+        DerivedMatches derived = DerivedMatches.of(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
         matches = derived;
         Match current = derived.timeline.current();
         if (inherited != null && current != null) {
@@ -230,7 +231,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             return;
         }
         Matcher.Solution same = heir == null || heir.lacksABag() ? null : heir.match(heir.gone);
-        if (heir != null && same != null && Timeline.eventsIn(same.effects()).containsAll(due.events)) {
+        if (heir != null
+                && same != null
+                && MatchTimeline.eventsIn(same.effects()).containsAll(due.events)) {
             heir.inherited = due;
         } else {
             firings.failures.missed(rule, changed, excuse(why), due.events, !due.isOnRecord());
@@ -297,7 +300,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     /** Starts or cancels firings to suit the match that stands. {@code solution} meets the lines now, if anything does. */
-    abstract void follow(Matches derived, Matcher.@Nullable Solution solution);
+    abstract void follow(DerivedMatches derived, Matcher.@Nullable Solution solution);
 
     abstract void cancel(String why);
 
@@ -343,7 +346,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     /** The match that stands is due, and has been since this time within it. */
-    final OwedFiring owe(Matches derived, Match match, long atUs) {
+    final OwedFiring owe(DerivedMatches derived, Match match, long atUs) {
         if (owed != null && !isOwedFor(owed, derived, match)) {
             dropOwed();
             pace.forgetFailures();
@@ -355,7 +358,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return owed;
     }
 
-    private static boolean isOwedFor(OwedFiring due, Matches derived, Match match) {
+    private static boolean isOwedFor(OwedFiring due, DerivedMatches derived, Match match) {
         return due.events.equals(match.events()) && (match.contains(due.matchUs) || derived.timeline.isHead(match));
     }
 

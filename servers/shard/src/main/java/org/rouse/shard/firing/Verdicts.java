@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Takeovers.Takeover;
-import org.rouse.shard.firing.Timeline.Match;
 import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.leading.Tenure;
 
@@ -20,7 +20,7 @@ final class Verdicts {
     private final Trigger trigger;
     private final FailureLog failures;
     private final MatchHistory history;
-    private final Timeline timeline;
+    private final MatchTimeline timeline;
     private final Takeovers takeovers;
     private final Inquiries inquiries;
     private final Rule rule;
@@ -63,7 +63,7 @@ final class Verdicts {
         }
         for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
             Step gap = track.at(track.last().atUs() - 1);
-            if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + Timeline.BLUR_US)) {
+            if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + MatchTimeline.BLUR_US)) {
                 neededUs = Math.min(neededUs, gap.atUs());
             }
         }
@@ -110,7 +110,7 @@ final class Verdicts {
     private boolean mayHaveFittedInItsGap(Track track) {
         Step gap = track.steps().get(track.steps().size() - 3);
         long backUs = track.steps().get(track.steps().size() - 2).atUs();
-        if (!gap.isUnobserved() || track.mayHold(gap) || track.last().atUs() - backUs > Timeline.BLUR_US) {
+        if (!gap.isUnobserved() || track.mayHold(gap) || track.last().atUs() - backUs > MatchTimeline.BLUR_US) {
             return false;
         }
         Long sinceUs = null;
@@ -120,7 +120,7 @@ final class Verdicts {
                 sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;
             } else if (sinceUs != null
                     && sinceUs > Track.EVER_US + 1
-                    && atUs - sinceUs >= Math.max(dwellUs, Timeline.BLUR_US)) {
+                    && atUs - sinceUs >= Math.max(dwellUs, MatchTimeline.BLUR_US)) {
                 return true;
             } else {
                 sinceUs = null;
@@ -258,7 +258,7 @@ final class Verdicts {
         if (takeover.lasts() && history.commitIn(match) == null) {
             return true;
         }
-        if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? Timeline.BLUR_US : 0)) {
+        if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? MatchTimeline.BLUR_US : 0)) {
             return !takeover.lasts();
         }
         failures.mayHaveMissed(

@@ -94,7 +94,7 @@ public final class Watermarks {
                     || sample.getFollowsGap();
             hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
             if (sample.hasAfterPreviousMs()
-                    || sample.getAgeMs() > Timeline.BLUR_US / 1000
+                    || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
                     || sample.getNumber()
                             > tenure.state().device(device.getName()).loggedSample() + 1) {
                 hearing.backlogUs = tenure.steadyUs();

@@ -12,8 +12,8 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
-import org.rouse.verification.room.Room;
 import org.rouse.verification.room.Stretch;
 
 /**
@@ -31,7 +31,7 @@ final class IdleMatches {
 
     static List<String> in(History history) {
         List<String> idle = new ArrayList<>();
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         for (Rule rule : history.scenario().site().rules()) {
             Matches matches = requireNonNull(room.matchesOf(rule, Set.of()));
             if (matches.eventPoint() != null || !rule.rest().isZero()) {

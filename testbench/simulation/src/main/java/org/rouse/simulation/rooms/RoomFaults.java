@@ -21,7 +21,7 @@ final class RoomFaults {
     private final Happenings happenings;
     private final List<String> watched;
 
-    RoomFaults(Dice dice, RoomSite site, Happenings happenings, Operator operator) {
+    RoomFaults(Dice dice, RoomSite site, Happenings happenings, RoomOperator operator) {
         this.dice = dice;
         this.happenings = happenings;
         watched = Stream.concat(site.sensors.stream(), Stream.of(RoomSite.BUTTON))

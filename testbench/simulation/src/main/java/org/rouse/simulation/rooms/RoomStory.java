@@ -17,8 +17,8 @@ import org.rouse.rules.Rule;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
 import org.rouse.verification.history.History;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
-import org.rouse.verification.room.Room;
 import org.rouse.verification.room.Stretch;
 
 /** Tells a room's run in a few lines, with times in seconds, so that a failing seed can be read without its record. */
@@ -27,7 +27,7 @@ final class RoomStory {
 
     static String of(Scenario scenario, RunRecord record) {
         History history = new History(scenario, record);
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         List<String> lines = new ArrayList<>();
         lines.add(row(
                 "room",
@@ -76,7 +76,7 @@ final class RoomStory {
     }
 
     /** When the shard showed the row, if that was not at once. */
-    private static String late(History history, Room room, Stimulus row) {
+    private static String late(History history, JudgedRoom room, Stimulus row) {
         return requireNonNull(history.device(row.device())).publishes(row.point()).stream()
                 .filter(line -> line.row() == row.row())
                 .findFirst()

@@ -28,13 +28,13 @@ public final class RoomTrial {
     private static final Duration CALM = Duration.ofSeconds(160);
 
     private final Scenario scenario;
-    private final Operator operator;
+    private final RoomOperator operator;
 
     public RoomTrial(long seed) {
         Dice dice = new Dice(seed);
         RoomSite site = new RoomSite(dice.split());
         Happenings happenings = new Happenings(dice.split(), site);
-        operator = new Operator(site);
+        operator = new RoomOperator(site);
         List<Fault> faults = new RoomFaults(dice.split(), site, happenings, operator).faults;
         // A sensor that has gone unanswered for long tries only every few minutes, so a client calls it.
         site.sensors.forEach(

@@ -17,10 +17,10 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
-import org.rouse.verification.room.Room;
+import org.rouse.verification.room.RoomTimeline;
 import org.rouse.verification.room.Stretch;
-import org.rouse.verification.room.Timeline;
 import org.rouse.verification.room.Truth;
 
 /**
@@ -38,13 +38,13 @@ final class HonestDoubt {
 
     private final History history;
     private final Findings findings;
-    private final Room room;
+    private final JudgedRoom room;
     private final Spans nodeFaults;
 
     private HonestDoubt(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
-        room = new Room(history);
+        room = new JudgedRoom(history);
         nodeFaults = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));
     }
 
@@ -82,7 +82,7 @@ final class HonestDoubt {
         if (matches == null) {
             return null;
         }
-        Timeline hopeful = matches.realWithout(doubt.unheard());
+        RoomTimeline hopeful = matches.realWithout(doubt.unheard());
         if (doubt.unheard().isEmpty()
                 && !nodeFaults.touches(fromUs, untilUs)
                 && hopeful.after(fromUs, untilUs).stream().noneMatch(moment -> moment.truth() == Truth.DOUBT)) {
@@ -166,7 +166,7 @@ final class HonestDoubt {
         if (rule == null || matches == null) {
             return;
         }
-        Timeline real = matches.real(null);
+        RoomTimeline real = matches.real(null);
         List<Commit> commits = history.firings(rule);
         for (int next = 1; next < commits.size(); next++) {
             long fromUs = commits.get(next - 1).decidedUs();

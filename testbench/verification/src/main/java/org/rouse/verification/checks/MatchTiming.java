@@ -22,8 +22,8 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
-import org.rouse.verification.room.Room;
 import org.rouse.verification.room.Stretch;
 
 /** A rule takes events in the order they came, and {@code when for} and {@code at most every} wait their time. */
@@ -31,7 +31,7 @@ final class MatchTiming {
     private MatchTiming() {}
 
     static void check(History history, Findings findings) {
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         for (Rule rule : history.scenario().site().rules()) {
             if (rule.when().size() == 1 && Binding.consumes(rule)) {
                 eventsInOrder(history, rule, findings);

@@ -13,9 +13,9 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
 import org.rouse.verification.room.Moment;
-import org.rouse.verification.room.Room;
 import org.rouse.verification.room.Stretch;
 import org.rouse.verification.room.Truth;
 
@@ -37,7 +37,7 @@ final class NoFalseMiss {
     }
 
     static void check(History history, Findings findings) {
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         for (Rule rule : history.scenario().site().rules()) {
             List<Attempt> records = history.failures(rule).stream()
                     .filter(attempt -> attempt.missed() && !attempt.doubt().mayHaveMissed())

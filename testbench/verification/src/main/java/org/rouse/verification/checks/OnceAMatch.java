@@ -26,10 +26,10 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
 import org.rouse.verification.room.Moment;
-import org.rouse.verification.room.Room;
-import org.rouse.verification.room.Timeline;
+import org.rouse.verification.room.RoomTimeline;
 import org.rouse.verification.room.Truth;
 
 /**
@@ -64,12 +64,12 @@ final class OnceAMatch {
     }
 
     static void check(History history, Findings findings) {
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         KnownAlarms alarms = new KnownAlarms(history);
         for (Rule rule : history.scenario().site().rules()) {
             List<Commit> firings = Binding.consumes(rule) ? List.of() : history.firings(rule);
             Matches matches = firings.size() < 2 ? null : room.matchesOf(rule, Binding.signature(rule));
-            Timeline real = matches == null ? null : matches.real(null);
+            RoomTimeline real = matches == null ? null : matches.real(null);
             for (int next = 1; next < firings.size(); next++) {
                 Commit first = firings.get(next - 1);
                 Commit second = firings.get(next);
@@ -82,7 +82,7 @@ final class OnceAMatch {
     }
 
     /** An edited rule is a new one, and fires for a match that lasts. */
-    private boolean isRepeat(Rule whole, @Nullable Timeline real) {
+    private boolean isRepeat(Rule whole, @Nullable RoomTimeline real) {
         if (history.outages().on(whole, "edit").touches(first.begunUs(), untilUs)) {
             return false;
         }
@@ -116,7 +116,7 @@ final class OnceAMatch {
     }
 
     /** Where several tuples of a store bag fit, a shard may go from one to another and back. */
-    private boolean heldThroughout(Rule whole, Timeline real) {
+    private boolean heldThroughout(Rule whole, RoomTimeline real) {
         Set<String> signature = Binding.signature(rule);
         Map<String, Value> values = before.valuesOf(signature);
         boolean onlySensors =

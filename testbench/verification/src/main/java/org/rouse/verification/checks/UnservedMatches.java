@@ -19,11 +19,11 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
 import org.rouse.verification.room.Moment;
-import org.rouse.verification.room.Room;
+import org.rouse.verification.room.RoomTimeline;
 import org.rouse.verification.room.Stretch;
-import org.rouse.verification.room.Timeline;
 import org.rouse.verification.room.Truth;
 
 /** Finds the matches of a rule that really were, that its shard was told of in the end, and that no commit served. */
@@ -58,13 +58,13 @@ final class UnservedMatches {
     private record Id(String device, long id) {}
 
     private final History history;
-    private final Room room;
+    private final JudgedRoom room;
     private final Set<Id> taken = new HashSet<>();
     private final Spans leaderless;
 
     UnservedMatches(History history) {
         this.history = history;
-        room = new Room(history);
+        room = new JudgedRoom(history);
         history.commits().stream()
                 .flatMap(commit -> commit.ops().stream())
                 .filter(op -> op.verb() == RecordedOp.Verb.GET)
@@ -83,7 +83,7 @@ final class UnservedMatches {
     }
 
     private List<Match> ofStates(Rule rule, Matches matches) {
-        Timeline witnessed = matches.witnessed(null);
+        RoomTimeline witnessed = matches.witnessed(null);
         List<Stretch> due =
                 witnessed.sure().stream().filter(sure -> lasted(rule, sure)).toList();
         List<Stretch> stretches = due.isEmpty() ? List.of() : matches.real(null).possible();
@@ -110,7 +110,7 @@ final class UnservedMatches {
                         >= dwellUs + dwellUs / 50;
     }
 
-    private Match match(Rule rule, Stretch real, Stretch seen, Timeline witnessed) {
+    private Match match(Rule rule, Stretch real, Stretch seen, RoomTimeline witnessed) {
         long dwellUs = Times.micros(rule.dwell());
         long beginUs = seen.begin().atUs();
         long dueUs = dwellUs == 0

@@ -32,7 +32,7 @@ public record Expected(
 
     /** One commit serves one row: one that it read or took, or else the latest before those, if its match has lasted since then. */
     public static List<Expected> in(History history) {
-        Room room = new Room(history);
+        JudgedRoom room = new JudgedRoom(history);
         Map<String, List<Stimulus>> rows = new HashMap<>();
         for (Stimulus stimulus : history.scenario().stimuli()) {
             stimulus.expects().forEach(rule -> rows.computeIfAbsent(rule, name -> new ArrayList<>())
@@ -43,7 +43,7 @@ public record Expected(
         for (Rule rule : history.scenario().site().rules()) {
             List<Stimulus> ofRule = rows.getOrDefault(rule.name(), List.of());
             @Nullable Commit[] servers = new Commit[ofRule.size()];
-            Map<String, Timeline> sensed = new HashMap<>(2);
+            Map<String, RoomTimeline> sensed = new HashMap<>(2);
             for (Commit commit : history.firings(rule)) {
                 int row = rowServed(
                         history, commit, ofRule, () -> sensed.computeIfAbsent(rule.name(), name -> room.sensed(rule)));
@@ -83,7 +83,8 @@ public record Expected(
     }
 
     /** An event's row is served only by the commit that took it. Negative if the commit serves none. */
-    private static int rowServed(History history, Commit commit, List<Stimulus> expected, Supplier<Timeline> sensed) {
+    private static int rowServed(
+            History history, Commit commit, List<Stimulus> expected, Supplier<RoomTimeline> sensed) {
         Stimulus newest = null;
         for (CommittedPart part : commit.parts()) {
             for (RecordedOp op : part.ops()) {

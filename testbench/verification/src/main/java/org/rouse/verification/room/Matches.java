@@ -21,7 +21,7 @@ import org.rouse.verification.history.Times;
  * <b>witnessed</b> one has only what reached a shard in the end, and says what it must have noticed.
  */
 public final class Matches {
-    private final Room room;
+    private final JudgedRoom room;
     private final When when;
     private final @Nullable Source event;
     private final boolean dated;
@@ -29,7 +29,7 @@ public final class Matches {
     private final Map<Source, List<Step>> witnessed = new HashMap<>();
 
     /** {@code dated} says whether the rule depends on when its samples were taken, and not only on their order. */
-    Matches(Room room, When when, @Nullable Source event, boolean dated) {
+    Matches(JudgedRoom room, When when, @Nullable Source event, boolean dated) {
         this.room = room;
         this.when = when;
         this.event = event;
@@ -46,17 +46,17 @@ public final class Matches {
     }
 
     /** With this event waiting all the time. With null, any event may be. */
-    public Timeline real(@Nullable DeviceLine waiting) {
+    public RoomTimeline real(@Nullable DeviceLine waiting) {
         return timeline(waiting, source -> real.computeIfAbsent(source, room::real));
     }
 
     /** Likewise. */
-    public Timeline witnessed(@Nullable DeviceLine waiting) {
+    public RoomTimeline witnessed(@Nullable DeviceLine waiting) {
         return timeline(waiting, source -> witnessed.computeIfAbsent(source, any -> room.witnessed(source, dated)));
     }
 
     /** The witnessed one, in which a device is also unknown while it cannot take part in a firing, and for so long after. */
-    public Timeline heard(long recoveryUs) {
+    public RoomTimeline heard(long recoveryUs) {
         return timeline(null, source -> {
             List<Step> steps = room.witnessed(source, dated);
             DeviceHistory device = room.history().device(source.bag());
@@ -69,7 +69,7 @@ public final class Matches {
     }
 
     /** The real one, had these bags been free to hold anything. */
-    public Timeline realWithout(Collection<String> bags) {
+    public RoomTimeline realWithout(Collection<String> bags) {
         return timeline(
                 null,
                 source -> bags.contains(source.bag())
@@ -89,8 +89,8 @@ public final class Matches {
         return shown;
     }
 
-    private Timeline timeline(@Nullable DeviceLine waiting, Function<Source, List<Step>> stepsOf) {
+    private RoomTimeline timeline(@Nullable DeviceLine waiting, Function<Source, List<Step>> stepsOf) {
         Step held = Step.first(waiting == null ? null : List.of(requireNonNull(waiting.tuple())));
-        return new Timeline(when, source -> source.equals(event) ? List.of(held) : stepsOf.apply(source));
+        return new RoomTimeline(when, source -> source.equals(event) ? List.of(held) : stepsOf.apply(source));
     }
 }

@@ -7,7 +7,7 @@ import org.rouse.record.RecordLine;
 import org.rouse.tuples.Value;
 
 /**
- * What a rule's {@code when} came to from one time until the next moment of its {@link Timeline}.
+ * What a rule's {@code when} came to from one time until the next moment of its {@link RoomTimeline}.
  *
  * @param blurUs how far a shard may misdate the change that began it
  * @param values each way in which the lines surely held, as the values that {@code do} would be given

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.verification.history.Spans;
 
 /**
- * Some moments of a {@link Timeline} that follow one another.
+ * Some moments of a {@link RoomTimeline} that follow one another.
  *
  * @param end the moment after them, or null if they last to the end of the run
  */

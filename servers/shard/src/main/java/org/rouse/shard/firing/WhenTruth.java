@@ -24,7 +24,7 @@ import org.rouse.tuples.Entry;
  * Whether a rule's {@code when} was met at some time, by the steps of its lines. Some lines may be unknown, so there are three answers: it
  * {@link #holds} whatever they showed, it {@link #mayHold}, or it does not. With no line unknown, each is presumed to have stayed as it was last heard.
  */
-final class Truth {
+final class WhenTruth {
     static final Predicate<Track> NO_LINE = track -> false;
 
     private final List<Line> when;
@@ -35,7 +35,7 @@ final class Truth {
     private final List<List<Track>> groups = new ArrayList<>();
 
     /** @param tracks one for each line that is no {@code if}, or none at all */
-    Truth(List<Line> when, List<Track> tracks) {
+    WhenTruth(List<Line> when, List<Track> tracks) {
         this.when = when;
         this.tracks = tracks;
         byBag = tracks.stream().collect(Collectors.groupingBy(Track::bag));
@@ -116,7 +116,7 @@ final class Truth {
         if (!(Matcher.solve(lines, Map.of(), bagsAt(atUs, unmet)) instanceof Matcher.Solution solution)) {
             return null;
         }
-        events.addAll(Timeline.eventsIn(solution.effects()));
+        events.addAll(MatchTimeline.eventsIn(solution.effects()));
         return events;
     }
 

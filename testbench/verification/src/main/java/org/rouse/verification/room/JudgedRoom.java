@@ -29,7 +29,7 @@ import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /** The ground truth of one run: the steps of each sensor and store bag, from which any rule's {@link Matches} follow. */
-public final class Room {
+public final class JudgedRoom {
     /** Many rules may share a busy store bag, and each would go through all of its past. */
     private static final int MOST_STORED_TUPLES = 500;
 
@@ -41,7 +41,7 @@ public final class Room {
     private final Map<String, List<Step>> stores = new HashMap<>();
     private final Spans slowFeeds;
 
-    public Room(History history) {
+    public JudgedRoom(History history) {
         this.history = history;
         this.slowFeeds = history.outages().disturbing(FaultLine.Target.COORDINATOR);
         history.record()
@@ -80,8 +80,8 @@ public final class Room {
     }
 
     /** What the sensors alone say of any rule's {@code when}. Its other bags are free to hold anything. */
-    Timeline sensed(Rule rule) {
-        return new Timeline(
+    RoomTimeline sensed(Rule rule) {
+        return new RoomTimeline(
                 new When(rule.when(), Set.of(), history),
                 source -> source.is(Point.Role.SENSOR) ? real(source) : List.of(Step.first(null)));
     }
@@ -105,8 +105,8 @@ public final class Room {
         return source.point() == null ? store(source.bag()) : readings(source).witnessed(source.point(), dated);
     }
 
-    private Readings readings(Source source) {
-        return new Readings(history, requireNonNull(history.device(source.bag())), this::shownUs);
+    private RoomReadings readings(Source source) {
+        return new RoomReadings(history, requireNonNull(history.device(source.bag())), this::shownUs);
     }
 
     private boolean isSmallStore(String name) {

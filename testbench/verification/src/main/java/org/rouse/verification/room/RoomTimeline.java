@@ -21,7 +21,7 @@ import org.rouse.verification.history.Times;
  * <p>Whatever order a shard gives the changes, each state is entered by some change. So there is a moment for each change, in which a
  * source is unknown if another clock dates a change of it too near to tell which came first. Such a doubt ends when the blur has passed.
  */
-public final class Timeline {
+public final class RoomTimeline {
     private record Change(Source source, Step step) {}
 
     /** A source's steps, without those that the rule cannot see. */
@@ -41,7 +41,7 @@ public final class Timeline {
     private long knownUs = -Spans.FOREVER_US;
 
     /** Each source's steps are in order, and the first of them is {@link Step#first}. */
-    Timeline(When when, Function<Source, List<Step>> stepsOf) {
+    RoomTimeline(When when, Function<Source, List<Step>> stepsOf) {
         this.when = when;
         List<Change> changes = new ArrayList<>();
         for (Source source : when.sources()) {

@@ -1,31 +1,31 @@
 package org.rouse.shard.firing;
 
-import org.rouse.shard.firing.Timeline.Match;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 
 /** All that is derived of one rule's matches, in the order in which a review brings it up to date. */
-final class Matches {
+final class DerivedMatches {
     final MatchHistory history;
-    final Timeline timeline;
+    final MatchTimeline timeline;
     final Takeovers takeovers;
     final Inquiries inquiries;
     final Verdicts verdicts;
 
     /** Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind. */
-    static Matches of(Trigger trigger, Timeline.Sight sight, long startUs) {
+    static DerivedMatches of(Trigger trigger, MatchTimeline.Sight sight, long startUs) {
         RulePast past = trigger.tenure.state().pasts().of(trigger.id);
         if (!past.getBeforeOutage()) {
-            return new Matches(trigger, past, sight, startUs);
+            return new DerivedMatches(trigger, past, sight, startUs);
         }
-        Matches old = new Matches(trigger, past, sight, startUs);
+        DerivedMatches old = new DerivedMatches(trigger, past, sight, startUs);
         old.takeovers.follow(null);
         old.verdicts.judgeAll();
         old.inquiries.stop();
-        return new Matches(trigger, RulePast.getDefaultInstance(), sight, startUs);
+        return new DerivedMatches(trigger, RulePast.getDefaultInstance(), sight, startUs);
     }
 
-    private Matches(Trigger trigger, RulePast past, Timeline.Sight sight, long startUs) {
+    private DerivedMatches(Trigger trigger, RulePast past, MatchTimeline.Sight sight, long startUs) {
         Watermarks watermarks = trigger.firings.watermarks;
         history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
@@ -36,7 +36,7 @@ final class Matches {
     }
 
     /** Before the trigger acts. */
-    void observe(Timeline.Sight sight) {
+    void observe(MatchTimeline.Sight sight) {
         Long stepUs = history.observe(sight);
         if (stepUs != null) {
             verdicts.judgeUnknownTimes(stepUs);

@@ -18,7 +18,7 @@ import org.rouse.tuples.Value;
 import org.rouse.verification.checks.Check;
 
 /** A {@link Story} of two detectors, a fan and the rule "smoke", on paths that lose nothing. Times are in seconds. */
-final class Ward {
+final class WardRecord {
     static final String ONE = "a/one";
     static final String TWO = "a/two";
     static final String EITHER = "rd a/one (\"v\", > 0); or a/two (\"v\", > 0)";
@@ -34,17 +34,17 @@ final class Ward {
     private final Map<String, Entry> readings = new HashMap<>();
 
     /** {@code head} is the rule's options and {@code when}. */
-    Ward(String head) {
+    WardRecord(String head) {
         story = new Story("rule smoke; " + head + "; do; put a/lab/fan (\"speed\", 80); end\n", TABLES).lossless();
         story.line(new RecordLine.Bag(Story.TOKENS, List.of()));
         shows(0, ONE, 0).shows(0, TWO, 0);
     }
 
-    Ward shows(double atS, String detector, int value) {
+    WardRecord shows(double atS, String detector, int value) {
         return shows(atS, detector, value, atS + 0.01);
     }
 
-    Ward shows(double atS, String detector, int value, double loggedS) {
+    WardRecord shows(double atS, String detector, int value, double loggedS) {
         Entry reading = story.publish(atS * 1000, detector, tuple("v", value));
         story.line(new RecordLine.ShownSample(us(loggedS * 1000), detector, reading.id()));
         if (value > 0) {
@@ -54,41 +54,41 @@ final class Ward {
     }
 
     /** The room changes round a detector that has no power. */
-    Ward unseen(double atS, String detector, int value) {
+    WardRecord unseen(double atS, String detector, int value) {
         int row = story.sample(atS * 1000, detector, tuple("v", value));
         story.without(line -> line instanceof DeviceLine sample && sample.row() == row);
         return this;
     }
 
-    Ward dies(double atS, String detector) {
+    WardRecord dies(double atS, String detector) {
         story.line(DeviceLine.off(us(atS * 1000), detector));
         return this;
     }
 
-    Ward jam(double fromS, double untilS, String detector) {
+    WardRecord jam(double fromS, double untilS, String detector) {
         story.fault(fromS * 1000, untilS * 1000, "jam", FaultLine.Target.DEVICE, detector);
         return this;
     }
 
     /** It reads the latest fitting reading that the story has of each. */
-    Ward commits(double atS, String... detectors) {
+    WardRecord commits(double atS, String... detectors) {
         firing(atS, detectors).commit();
         return this;
     }
 
-    Ward mayRepeat(double atS, String detector, String... unheard) {
+    WardRecord mayRepeat(double atS, String detector, String... unheard) {
         firing(atS, detector)
                 .doubt(new Attempt.Doubt(true, false, List.of(unheard)))
                 .commit();
         return this;
     }
 
-    Ward missed(double atS) {
+    WardRecord missed(double atS) {
         story.txn(atS * 1000).rule("smoke").abort("missed");
         return this;
     }
 
-    Ward mayHaveMissed(double atS, String... unheard) {
+    WardRecord mayHaveMissed(double atS, String... unheard) {
         story.txn(atS * 1000)
                 .rule("smoke")
                 .doubt(new Attempt.Doubt(false, true, List.of(unheard)))
@@ -96,20 +96,20 @@ final class Ward {
         return this;
     }
 
-    Ward alarm(String kind) {
+    WardRecord alarm(String kind) {
         Tuple alarm = Tuple.of(Value.of("smoke"), Value.of("why"), Value.of(1), Value.of(kind));
         story.line(new RecordLine.Bag("a/:alarms", List.of(alarm)));
         return this;
     }
 
     /** Every check of matches holds. */
-    Ward isLegal() {
+    WardRecord isLegal() {
         List.of(Check.ONCE_A_MATCH, Check.MATCH_TIMING, Check.NO_SILENT_MISS, Check.NO_FALSE_MISS, Check.HONEST_DOUBT)
                 .forEach(story::passes);
         return this;
     }
 
-    Ward breaks(Check check, String words) {
+    WardRecord breaks(Check check, String words) {
         story.breaks(check, words);
         return this;
     }

@@ -21,7 +21,7 @@ import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /** One device's samples, as steps: what its room really showed, and the part of that which reached its shard. */
-final class Readings {
+final class RoomReadings {
     /** A sample's age travels rounded, and is counted by the device's own crystal. */
     private static final int AGES_PER_BLUR = 40;
 
@@ -33,7 +33,7 @@ final class Readings {
     private final IdentityHashMap<DeviceLine, Long> loggedUs = new IdentityHashMap<>();
 
     /** {@code shownUs} tells when a {@code publish} line became readable, or gives {@link Spans#FOREVER_US}. */
-    Readings(History history, DeviceHistory device, ToLongFunction<DeviceLine> shownUs) {
+    RoomReadings(History history, DeviceHistory device, ToLongFunction<DeviceLine> shownUs) {
         this.history = history;
         this.device = device;
         Map<Mark, DeviceLine> samples = new HashMap<>();

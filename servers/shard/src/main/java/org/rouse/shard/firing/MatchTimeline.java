@@ -29,7 +29,7 @@ import org.rouse.tuples.DeviceTupleIds;
  * <p>A step that is the newest only extends the matches, by the search that the trigger has made anyway. That is every step of a rule on one
  * bag. A rule with no timer whose bags cannot come late keeps no steps at all.
  */
-final class Timeline {
+final class MatchTimeline {
     /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
     static final long BLUR_US = 1_000_000;
 
@@ -40,7 +40,7 @@ final class Timeline {
     private static final int MOST_NEEDED_STEPS = 512;
 
     final List<Track> tracks = new ArrayList<>(0);
-    final Truth truth;
+    final WhenTruth truth;
     final boolean isOnOneBag;
 
     private final Tenure tenure;
@@ -92,7 +92,7 @@ final class Timeline {
             Matcher.@Nullable Solution match) {}
 
     /** @param startUs when the first steps are taken to have happened, if the log has none */
-    Timeline(Tenure tenure, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
+    MatchTimeline(Tenure tenure, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
         this.tenure = tenure;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
@@ -104,7 +104,7 @@ final class Timeline {
                     line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
         }
         isOnOneBag = byBag.size() == 1;
-        truth = new Truth(rule.when(), tracks);
+        truth = new WhenTruth(rule.when(), tracks);
         horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? Track.EVER_US : startUs;
         for (int index = 0; index < tracks.size(); index++) {
             Track track = tracks.get(index);

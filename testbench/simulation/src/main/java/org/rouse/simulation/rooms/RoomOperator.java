@@ -27,7 +27,7 @@ import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
 /** Pauses buildings, edits the site, disables rules and sets clocks wrong, amid the faults. It repeats each order until it is obeyed, and notes it in the record. */
-final class Operator {
+final class RoomOperator {
     private static final long ASK_AGAIN_US = 2_000_000;
     private static final int COORDINATORS = 3;
     private static final String NAME = "operator";
@@ -36,7 +36,7 @@ final class Operator {
     private final List<Consumer<SimulatedCampus>> chores = new ArrayList<>();
     private int asked;
 
-    Operator(RoomSite site) {
+    RoomOperator(RoomSite site) {
         this.site = site;
     }
 
@@ -95,7 +95,7 @@ final class Operator {
             campus.note(RULE, rule, "disable", true);
             insist(
                     campus,
-                    () -> campus.request(building, request).thenApply(Operator::obeyed),
+                    () -> campus.request(building, request).thenApply(RoomOperator::obeyed),
                     reply -> after(campus, spell.length(), () -> campus.note(RULE, rule, "disable", false)));
         });
     }
