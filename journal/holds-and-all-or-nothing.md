@@ -45,6 +45,13 @@ The price is room. A hold of a small number takes 25 bytes of a pool of 3,968, a
 
 All of this begins at cluster version 4. Sooner, a site would have had the waiting without the word that lifts it, which a coordinator of 0.3.0 cannot read.
 
+## What the tests showed
+
+- The check finds the fault in the stored records of 0.1.0 and 0.2.0. Their lab-purge example committed two damper commands under holds, which nobody had noticed. That example now says `under holds`.
+- Of ten planted bugs, two survived at first. Ignoring undecided holds gave no wrong commit, since the second judging caught it, and only woke devices in vain. The other's test had a stage of two lines, which is interlocked anyway. Each has its own test now.
+- A short independent check had 26 aborts for a hold, 15 holds ended by a `safety` put, and 217 ops that named a holder, and passed.
+- The cost on the main path was not measured. Where no hold is near, it is a few map look-ups for each commanded device.
+
 ## Left
 
 A hold that comes after a commit takes its output, as it must. Only a standing invariant between outputs could keep dampers and fan together then.

@@ -120,6 +120,12 @@ class History:
     def all(self, kind):
         return self._kinds[kind]
 
+    def as_all_show(self, ops):
+        """The ops as every coordinator of the run shows them. Before 0.4.0 none showed the terms of a hold."""
+        if not self.all("upgrade") and not self.all("cluster version"):
+            return ops
+        return [{name: value for name, value in op.items() if name not in ("priority", "owner", "for_ms")} for op in ops]
+
     def need_end_of_load(self):
         if not self.all("load ended"):
             raise Unjudged("the run was cut short, with work in flight")

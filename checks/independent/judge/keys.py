@@ -16,8 +16,8 @@ KEY_LIFE_S = 600
 OUTCOMES_KEPT = 4096
 
 
-def _gist(body):
-    return body["outcome"], body["txn"], body["reason"], body["bag"], body["ops"]
+def _gist(history, body):
+    return body["outcome"], body["txn"], body["reason"], body["bag"], history.as_all_show(body["ops"])
 
 
 def _is_remembered(history, answer):
@@ -45,7 +45,7 @@ def same_answer(history):
     """A key has one answer, from every coordinator and in the stream, across every failure."""
     for key, reports in history.reports_by_key.items():
         for report in reports[1:]:
-            if _gist(report["body"]) != _gist(reports[0]["body"]):
+            if _gist(history, report["body"]) != _gist(history, reports[0]["body"]):
                 yield f"{key} was {reports[0]['body']} and then {report['body']}"
                 break
     for answer in history.all("answer"):
