@@ -49,6 +49,8 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 
 - The check finds the fault in the stored records of 0.1.0 and 0.2.0. Their lab-purge example committed two damper commands under holds, which nobody had noticed. That example now says `under holds`.
 - Of ten planted bugs, two survived at first. Ignoring undecided holds gave no wrong commit, since the second judging caught it, and only woke devices in vain. The other's test had a stage of two lines, which is interlocked anyway. Each has its own test now.
+- Seed 20386 found a fault in the first version. A rule that sends a reading on has its sensor vote first in every round but the first, once a rehearsal has passed. A rehearsal cannot judge a step whose
+  building has a `hold` in another step. So each look at the hold woke the sensor, about seven times a second, and the rule was then paced for minutes. After a hold has stopped it, a transaction now binds its actions first.
 - A short independent check had 26 aborts for a hold, 15 holds ended by a `safety` put, and 217 ops that named a holder, and passed.
 - The cost on the main path was not measured. Where no hold is near, it is a few map look-ups for each commanded device.
 

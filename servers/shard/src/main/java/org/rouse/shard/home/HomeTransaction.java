@@ -64,6 +64,7 @@ public final class HomeTransaction {
     private int rounds;
     private boolean reachedDevices;
     private boolean wasMeeting;
+    private boolean wasHeld;
     private boolean met;
     private boolean passedDryRound;
     /** Set once a round has met a fault. Only then are counters held while devices vote, to find out whether it stands. */
@@ -185,6 +186,11 @@ public final class HomeTransaction {
         return round != null ? round.waitingFor(obstacle) : obstacle;
     }
 
+    /** Whether a hold has stopped one of its rounds. */
+    boolean wasHeld() {
+        return wasHeld;
+    }
+
     int clusterVersion() {
         return tenure.clusterVersion();
     }
@@ -253,6 +259,7 @@ public final class HomeTransaction {
             start();
             return;
         }
+        wasHeld |= why.getHeld();
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);

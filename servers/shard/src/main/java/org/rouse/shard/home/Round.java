@@ -286,9 +286,14 @@ final class Round {
     /**
      * Has the sensors whose values go to actuators vote before the actions are bound. The actions are rehearsed first, so that
      * no sensor is woken for a round that cannot go on. A first round saves that trip, and trusts the mirror's values to last.
+     * So do those after a hold has stopped one, since a rehearsal does not always see a hold.
      */
     private boolean sensesFirst() {
-        if (sensed || number == 1 || script.sent().isEmpty() || nextStep < script.whenSteps()) {
+        if (sensed
+                || number == 1
+                || transaction.wasHeld()
+                || script.sent().isEmpty()
+                || nextStep < script.whenSteps()) {
             return false;
         }
         List<Share> pinning = shares.all().stream().filter(share -> share.pins).toList();

@@ -59,6 +59,20 @@ class InterlockTest {
     }
 
     @Test
+    void aRuleThatSendsAReadingOnLeavesItsSensorAsleepWhileItWaitsForAHoldThatNoRehearsalSees() {
+        String actions = "hold a/damper ('v', ?x); put b/damper ('v', ?x); hold a/fan ('v', ?x)";
+        Played played = lab().rules(lines("rule follow; when; rd a/co2 ('v', ?x > 1000); do; " + actions + "; end"))
+                .request(2_000, "hold", MANUAL, lines(HOLD))
+                .sample(10_000, "a/co2", 1_500, "")
+                .request(40_000, "release", MANUAL, lines(RELEASE))
+                .play(50);
+
+        assertThat(played.lines("a/co2", DeviceLine.Event.LOCK))
+                .noneMatch(line -> line.atUs() > 11_000_000 && line.atUs() < 40_000_000);
+        assertThat(played.moves("a/fan")).containsExactly(0L, 0L, 1_500L);
+    }
+
+    @Test
     void aRuleWhoseMatchEndsUnderTheHoldDoesNotFireAtTheRelease() {
         Played played = lab().rules(lines("rule purge; when; rd a/co2 ('v', > 1000); do; " + PAIR + "; end"))
                 .request(2_000, "hold", MANUAL, lines(HOLD))
