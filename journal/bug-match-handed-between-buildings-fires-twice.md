@@ -1,4 +1,4 @@
-# A match that passes between two buildings' bags fires twice (open in part)
+# A match that passes between two buildings' bags fires twice
 
 **Found by.** A tester of the rules, on real processes, with no fault.
 
@@ -10,13 +10,28 @@
 
 **Cost.** Such a commit logs its watched writes again. It needs cluster version 3.
 
-**What is left.** The rule's home knows nothing of a commit that another building decided until the feed brings it. If that is slower than the client's next commit, the order is still wrong.
-For a rule without alternatives that only affects the record of a brief match. Two random loads of 40 s on real processes left 3 matches without any record, beside 2,941 commits. They were not traced.
+**What that left.** The rule's home knew nothing of a commit that another building had decided until the feed brought it. If that was slower than the client's next commit, the order was still wrong.
 
-| way | why not |
+**The second fix.** A commit's changes are dated by its decision, and the rule's timeline puts them where they belong. The date crosses from one leader's steady clock to the other's by `PeerClock`.
+Each batch between shards has its time of sending, and the least lag that its sender has seen the other way. The two least lags bound the offset from both sides. Any offset between
+them keeps cause before effect: the client's answer and its next request cannot be quicker than the quickest way between the shards.
+
+| step | cases of `HalfShownTest` that it mends by itself |
 |---|---|
-| Dating the changes, as samples are | The error is a message's delay, which is as large as the time between the commits. |
-| Asking the other building before a match may end | Its answer cannot tell what it committed just before from what it committed just after. |
-| Giving each write to such a bag a share in every building that watches it | It would be exact, but a building that is down would then stop the others' own commits. Not built. |
+| Dating a change by its age when the feed is sent | A feed that is lost and sent again. It fails five cases of a feed that is held up on its way, for 50 ms to 3 s, since the age leaves that time out. |
+| Dating it by the clocks' offset | Those five. |
+| Dating a far share by its home's decision, and not by when the word of that came | A commit that one building decides and writes in another, 20 ms away. |
 
-**Tests.** `HalfShownTest.alternativesSeeTheCommitsOfTheirOwnBuildingInOrder`. `andThoseOfAnotherWhoseFeedIsLate` is the expected failure.
+| other way | why not |
+|---|---|
+| Asking the other building before a match may end | Its answer cannot tell what it committed just before from what it committed just after. |
+| Giving each write to such a bag a share in every building that watches it | It would be exact, but a building that is down would then stop the others' own commits. |
+| Holding the client's answer until the followers have the feed, or for 450 ms | It was designed and not built. It costs a round trip on each such commit, and 450 ms while a follower is down. It still fails for a longer stall, and for a client that learns of the commit by reading. |
+
+An earlier version of this entry ruled dating out, because "the error is a message's delay". That is true of one message, and not of the least of many.
+
+**Cost.** Three numbers on each batch between shards, and one in the log for a share of another building's commit. No commit waits.
+
+**What is left.** The date of a decision travels only with its first word. If that is lost, the share counts from when its building hears. A leader of 0.3.0 tells no time.
+
+**Tests.** `HalfShownTest`, `PeerClockTest`.
