@@ -203,6 +203,13 @@ class SilentMissTest {
     }
 
     @Test
+    void aTimerOnATupleThatTheSiteBeginsWithCountsFromTimeZero() {
+        Story story = new Story("rule take; when for 6s; get a/tokens (\"token\"); do; put b/notes (1); end");
+        story.txn(2_000).key("first").get(Story.TOKENS, story.fresh(TOKEN)).commit();
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
     void aTimedMatchOnAStoreBagNeedsAnAttempt() {
         Story story =
                 new Story(Story.PURGE.replace("when", "when for 30s").replace("do", "rd a/tokens (\"token\")\ndo"));

@@ -101,12 +101,12 @@ final class UnservedMatches {
         return unserved;
     }
 
-    /** An edit of the rule starts its timer again. */
+    /** An edit of the rule starts its timer again. The record does not say when the site was first applied, only that it was by time 0. */
     private boolean lasted(Rule rule, Stretch sure) {
         long dwellUs = Times.micros(rule.dwell());
         long untilUs = Math.min(sure.earliestEndUs(), history.endUs());
         return dwellUs == 0
-                || history.outages().on(rule, "edit").longestGapUs(sure.latestBeginUs(), untilUs)
+                || history.outages().on(rule, "edit").longestGapUs(Math.max(0, sure.latestBeginUs()), untilUs)
                         >= dwellUs + dwellUs / 50;
     }
 
@@ -122,7 +122,7 @@ final class UnservedMatches {
                 .orElse(null);
         if (end == null) {
             List<Moment> untilDue = witnessed.during(beginUs, beginUs + dwellUs);
-            long knownUs = Math.max(beginUs, untilDue.get(untilDue.size() - 1).knownUs());
+            long knownUs = Math.max(Math.max(0, beginUs), untilDue.get(untilDue.size() - 1).knownUs());
             long waitUs = TRIED_WITHIN_US + dwellUs + Times.micros(rule.rest()) + 3 * longestWakeUs(rule);
             Spans stopped = history.outages()
                     .preventing(history.devicesOf(rule.actions()))
