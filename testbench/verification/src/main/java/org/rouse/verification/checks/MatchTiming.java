@@ -80,7 +80,9 @@ final class MatchTiming {
         for (int next = 1; next < firings.size(); next++) {
             Commit first = firings.get(next - 1);
             Commit second = firings.get(next);
-            if (second.decidedUs() - first.decidedUs() < restUs - restUs / 100 - history.slackUs()) {
+            // An edited rule is a new one, which has not rested yet.
+            if (second.decidedUs() - first.decidedUs() < restUs - restUs / 100 - history.slackUs()
+                    && !history.outages().on(rule, "edit").touches(first.begunUs(), second.decidedUs())) {
                 findings.add(
                         rule.name() + " committed again after only "
                                 + Times.text(second.decidedUs() - first.decidedUs()),
