@@ -122,7 +122,8 @@ final class UnservedMatches {
                 .orElse(null);
         if (end == null) {
             List<Moment> untilDue = witnessed.during(beginUs, beginUs + dwellUs);
-            long knownUs = Math.max(Math.max(0, beginUs), untilDue.get(untilDue.size() - 1).knownUs());
+            long knownUs = Math.max(
+                    Math.max(0, beginUs), untilDue.get(untilDue.size() - 1).knownUs());
             long waitUs = TRIED_WITHIN_US + dwellUs + Times.micros(rule.rest()) + 3 * longestWakeUs(rule);
             Spans stopped = history.outages()
                     .preventing(history.devicesOf(rule.actions()))
