@@ -87,7 +87,7 @@ class RecoveryTest(ClusterCase):
         self.found(1)
         self.rouse("txn", 'put h/notes ("warm")', 'alarm "the freezer is warm"')
         self.write_site({name: text.replace("h/lamp", "k/lamp").replace("h/notes", "k/notes") for name, text in SITE.items()})
-        self.rouse("apply", "site")
+        self.rouse("apply", "site", "--drop-tuples", "h/notes")
         kill(self.nodes[1])
 
         self.start_with(1)

@@ -28,6 +28,14 @@
     </dependency>
   </dependencies>
   <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/releases</directory>
+        <includes>
+          <include>*/disks.zip</include>
+        </includes>
+      </testResource>
+    </testResources>
     <plugins>
       <plugin>
         <groupId>org.xolstice.maven.plugins</groupId>

@@ -1,7 +1,10 @@
 package org.rouse.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
@@ -18,7 +21,9 @@ final class Version2Disks {
     /** Leaves all five nodes stopped. */
     static void load(TestOperator site, String cluster) {
         site.wipe(1, 2, 3, 4, 5);
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/releases/version-2/disks.zip"))) {
+        try (FileSystem zip = FileSystems.newFileSystem(
+                Path.of(URI.create(requireNonNull(Version2Disks.class.getResource("/version-2/disks.zip"))
+                        .toString())))) {
             for (int node = 1; node <= 5; node++) {
                 try (DirectoryStream<Path> files = Files.newDirectoryStream(zip.getPath(cluster + "/" + node))) {
                     for (Path file : files) {
