@@ -8,4 +8,4 @@
 
 **Fix.** The holds of a stage count from [one start](shared-starts.md), which radio protocol 4 carries. One that comes after its end is `dropped`. A command with no time that comes after its stage's hold is applied and reported.
 
-**Tests.** `HeldTogetherTest`, `SharedStartTest`, `TimedPartsTest`, and the check `held-together` in every seeded run.
+**Tests.** `HeldTogetherTest`, `SharedStartTest`, `TimedPartsTest`, `SeededStartsTest`, and the check `held-together` in every seeded run.

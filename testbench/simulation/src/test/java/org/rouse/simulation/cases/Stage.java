@@ -169,6 +169,12 @@ final class Stage {
         return this;
     }
 
+    /** A line of scenario.yaml. */
+    Stage setting(String line) {
+        start += line + "\n";
+        return this;
+    }
+
     Stage wireDelayMs(int ms) {
         wireDelayMs = ms;
         return this;
