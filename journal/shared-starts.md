@@ -51,4 +51,5 @@ Refusing such rules would stop a plant that ran yesterday. The shard instead wit
 
 - A shard that was not the commit's home started a later stage by itself, as soon as its own share of the earlier ones was over. Its hold was then dropped with 10 s left. The check `held-together` caught that in the first run.
 - The general seeded simulation draws such stages, but seldom holds one of their devices up for a second: with shared starts switched off, its first 200 seeds still passed. `SeededStartsTest` aims its faults at the commit.
-  With shared starts off, 65 of its first 120 seeds fail `held-together`. With them on, none of 700 does.
+  With shared starts off, 66 of its first 120 seeds fail `held-together`. With them on, none of 700 did.
+- That trial also showed that the check asked for no alarm in a building with no store bag, since nothing in the record shows that such a building answered. It now does, unless a shard was out near the end.

@@ -169,7 +169,7 @@ class HeldTogetherTest {
         Played played = afterTheVotes(VALVE + "put a/pump (\"v\", 1)", "jam, target: device a/pump, for: 13s")
                 .play(70);
         List<RecordLine.Bag> withoutAlarms = played.record().bags().stream()
-                .map(bag -> bag.bag().endsWith("/:alarms") ? new RecordLine.Bag(bag.bag(), List.of()) : bag)
+                .filter(bag -> !bag.bag().endsWith("/:alarms"))
                 .toList();
 
         assertThat(failedChecks(played, line -> line, withoutAlarms)).containsExactly("held-together");

@@ -206,8 +206,7 @@ final class HeldTogether {
     private boolean hadTimeToTell(TimedStage stage, long sinceUs, List<CommittedPart> parts) {
         String home = stage.commit().home();
         List<DeviceHistory> devices = parts.stream().map(CommittedPart::device).toList();
-        if (!alarms.answered(home)
-                || devices.stream().anyMatch(device -> !alarms.answered(Names.building(device.name())))) {
+        if (!showsAlarms(home) || devices.stream().anyMatch(device -> !showsAlarms(Names.building(device.name())))) {
             return false;
         }
         boolean local = stage.isShared()
@@ -217,6 +216,15 @@ final class HeldTogether {
         long lastUs = parts.stream().mapToLong(CommittedPart::appliedUs).reduce(sinceUs, Math::max);
         return (local && parts.stream().allMatch(this::isShown))
                 || history.outages().preventing(devices).longestGapUs(lastUs, history.closingUs()) > TOLD_WITHIN_US;
+    }
+
+    /** A building with no store bag and no alarm leaves no line to show that it answered at the end. */
+    private boolean showsAlarms(String building) {
+        return alarms.answered(building)
+                || (history.scenario().site().bags().stream()
+                                .noneMatch(bag -> Names.building(bag.name()).equals(building))
+                        && history.outages().ofShards().totalUs(history.closingUs() - TOLD_WITHIN_US, history.endUs())
+                                == 0);
     }
 
     private Stream<String> alarmsOn(TimedStage stage, CommittedPart part) {
