@@ -15,6 +15,9 @@ import org.rouse.simulation.wired.PlantHistory.Trouble;
 
 /** Judges a whole history: each output by {@link OutputJudge}, and here what is said of each device. */
 final class PlantJudge {
+    /** How long the health of a device may lag that of its cell, by docs/health.md. */
+    private static final long CELL_NEWS_US = 20_000_000;
+
     private static final long RADIO_VOTE_US = 500_000;
 
     private final PlantHistory history;
@@ -104,6 +107,8 @@ final class PlantJudge {
                         abort -> find("sound-is-served", abort.atUs(), "was called unreachable, and nothing ailed it"));
         showings.stream()
                 .filter(showing -> !showing.health().equals("ok") && calm.isWholeAt(showing.atUs()))
+                .filter(showing -> !showing.health().equals("unreachable")
+                        || calm.isWholeAt(showing.atUs() - (CELL_NEWS_US - Calm.ACTION_US)))
                 .findFirst()
                 .ifPresent(showing -> find(
                         "sound-is-served", showing.atUs(), "showed " + showing.health() + ", and nothing ailed it"));

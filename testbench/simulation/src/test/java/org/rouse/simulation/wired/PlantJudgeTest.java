@@ -196,6 +196,16 @@ class PlantJudgeTest {
         assertThat(broken()).containsExactly("sound-is-served");
     }
 
+    @Test
+    void aDeviceMayShowUnreachableForTwentySecondsAfterItsCellHasReturned() {
+        trouble(Kind.OUTAGE, 10, 30);
+        show(49, "unreachable", 20);
+        assertThat(broken()).isEmpty();
+
+        show(51, "unreachable", 20);
+        assertThat(broken()).containsExactly("sound-is-served");
+    }
+
     private List<String> broken() {
         return PlantJudge.findings(history).stream()
                 .map(finding -> finding.substring(0, finding.indexOf(':')))
