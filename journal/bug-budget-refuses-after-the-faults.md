@@ -7,6 +7,6 @@
 **Cause.** Not traced, and no fix was tried, for lack of time.
 
 **Shrunk.** Seed 9524297 needs no fault, sample or request but the probes: two rules fight over an actuator, and both read the sensor. It draws the textbook protocol, and 3 of 16 streams of
-losses fail. A like case with the wake-aware protocol was refused in 8 of 12 streams, but there the account was nearly empty, so that proves nothing.
+losses fail. In some the probes end with `unreachable` instead. A like case with the wake-aware protocol was refused in 8 of 12 streams, but there the account was nearly empty, so that proves nothing.
 
 **Test.** `ShrunkSeedsTest` has the expected failure.

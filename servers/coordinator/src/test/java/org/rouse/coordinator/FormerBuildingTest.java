@@ -96,7 +96,7 @@ class FormerBuildingTest {
 
     private ShardReply call() {
         return ask(ShardRequest.newBuilder()
-                .setSubmit(Submit.newBuilder().setKey("call").setLines("put east/notes (1); alarm \"staff call\"")));
+                .setSubmit(Submit.newBuilder().setKey("call").setLines("none east/notes (1); alarm \"staff call\"")));
     }
 
     private ShardReply ask(ShardRequest.Builder request) {

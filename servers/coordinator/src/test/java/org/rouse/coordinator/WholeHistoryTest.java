@@ -69,7 +69,7 @@ class WholeHistoryTest {
 
     @Test
     void aBuildingThatLeavesTheSiteKeepsItsHistoryAndIsListedUntilItsAlarmIsAcknowledged() {
-        cluster.await(cluster.submit(1, "b2", "warm", "put b2/notes (1); alarm \"the freezer is warm\""));
+        cluster.await(cluster.submit(1, "b2", "warm", "none b2/notes (1); alarm \"the freezer is warm\""));
 
         site.apply(1, Sites.of(1, ""));
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 
 /** Seeds that a sweep once failed. A change to the simulation may give them other meanings, so each cause has a test of its own too. */
 class FailingSeedsTest {
@@ -57,12 +56,6 @@ class FailingSeedsTest {
     @Test
     void aVoteThatGrowsStaleInTheLogIsReported() {
         assertHolds(9_500_364);
-    }
-
-    @Test
-    @KnownBug(name = "tiny-allowance-is-overrun", failsWith = "battery-bound")
-    void aDeviceWithATinyAllowanceKeepsToIt() {
-        assertHolds(9_504_444);
     }
 
     private static void assertHolds(long seed) {

@@ -20,7 +20,7 @@ class ShrunkSeedsTest {
     private static final int STREAMS = 80;
 
     @Test
-    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "REFUSED budget")
+    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "no probe of b1/d7 committed")
     void aSensorOfTwoFightingRulesServesClientsUntilItsAccountIsEmpty() {
         for (long seed = 1; seed <= STREAMS; seed++) {
             Scenario scenario = load("budget-refuses-after-the-faults", seed);
