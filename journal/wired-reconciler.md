@@ -47,6 +47,7 @@ The generator and its judge were written apart from this logic. Its first 700 se
 | The disk hung under a commit that replaced a timed hold, so the hold stood for 16 s. | Such a part is written after 1 s without the disk. A crash then shows a false override until the commit is repeated. Doing so for every part was left out: a crash could repeat a pulse, and nothing is gained for a hold. |
 | A drive that answers in 1.2 s never had a vote young enough. | The vote says how long it waited for the request before it, as radio votes do. |
 | A person changed a feedback point again while a hand-back waited for the disk, and was written over. | The first reading after any taking back is what may be written over. |
+| A release came 4 ms after its hold had run out, and was shown applied before that end was written: one seed in the first 10,000 after the mends above. | A part waits for every point that it names, even one whose wanted value it leaves as it is. |
 | Units timed out behind dead ones. | See [the bridge's queue](modbus-bridge-queue.md). |
 
 With 1,000 actuators, each line of a join rebuilt every record and told the shard of them all. Keeping the records, telling twice a second and looking back at 16 lines took

@@ -363,6 +363,9 @@ final class Commits {
                 Command command = top == null ? null : command(point, top, false);
                 if (!isWantedAlready(point, command)) {
                     lines.add(new Outputs.Line(point, command));
+                } else if (outputs.unsettled().containsKey(point)) {
+                    // A release may come just after its hold has run out, and is applied only once that end stands.
+                    lines.add(new Outputs.Line(point, outputs.at(point).wanted()));
                 }
             } else if (ops.get(index) instanceof Op.Put put && memory.holds().highest(point) == null) {
                 Stored passing = new Stored(DeviceTupleIds.put(number, index), put.value(), 0);

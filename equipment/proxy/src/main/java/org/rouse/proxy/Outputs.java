@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -146,7 +147,9 @@ final class Outputs {
             if (begun.add(line.point)) {
                 later.clear();
                 lines.removeIf(point -> point == line.point);
-                change(line.point, output -> output.want(line.command));
+                change(
+                        line.point,
+                        output -> Objects.equals(output.wanted(), line.command) ? output : output.want(line.command));
             } else if (line.command != null) {
                 later.add(line.command);
             }

@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Began;
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.Verb;
 
 /** No hold's value is written after its time, and its end waits for no disk. */
 class TimedHoldsTest {
@@ -139,6 +141,23 @@ class TimedHoldsTest {
         rig.pass(5_000);
 
         assertThat(rig.acknowledgement(part).getBegan().getDropped()).isTrue();
+    }
+
+    @Test
+    void aReleaseThatComesJustAfterItsHoldRanOutIsPendingUntilThatEndStands() {
+        DeviceOp hold = hold(SPEED, 20, 3_000);
+        rig.perform(hold);
+        long release = rig.prepare(hold.toBuilder().setVerb(Verb.RELEASE).build());
+        rig.refusesWrites = true;
+        rig.pass(3_000);
+        rig.commit(release);
+        rig.pass(2_000);
+        assertThat(rig.isApplied(release)).isFalse();
+
+        rig.refusesWrites = false;
+        rig.pass(1_000);
+        assertThat(rig.writes).containsExactly("speed 20", "speed 0");
+        assertThat(rig.isApplied(release)).isTrue();
     }
 
     @Test
