@@ -17,12 +17,12 @@ import org.rouse.proxy.Port.Urgency;
  * One host and port, with one queue for all the units behind it. Each unit has at most one request in it.
  *
  * <p>{@code safety} goes first. The rest go by age, and a poll counts as younger than it is, so nothing starves. A unit that has missed
- * several answers in a row is dead, and while any other is not, it gets an eighth of the time. Several share a quarter.
+ * several answers in a row is dead, and while any other is not, it gets an eighth of the time. Two or three share a quarter, and more share three eighths.
  */
 final class BridgeQueue {
     private static final int MISSES_OF_THE_DEAD = 3;
     private static final int SHARES_OF_THE_LINE = 8;
-    private static final int MOST_SHARES_OF_THE_DEAD = 2;
+    private static final int MOST_SHARES_OF_THE_DEAD = 3;
     private static final long POLL_HANDICAP_US = 2_000_000;
     /** A unit that has just gone is likelier to answer than one that has long been away. */
     private static final long MISS_HANDICAP_US = 8_000_000;
@@ -179,7 +179,7 @@ final class BridgeQueue {
                 long wastedUs = isMiss(answer) ? Math.min(tookUs, 2 * unit.timeoutUs) : 0;
                 long shares = Math.min(
                         MOST_SHARES_OF_THE_DEAD,
-                        Math.max(1, units.stream().filter(Unit::isDead).count()));
+                        1 + units.stream().filter(Unit::isDead).count() / 2);
                 deadFromUs = loop.nowUs() + wastedUs * (SHARES_OF_THE_LINE - shares) / shares;
             }
             free(connection, unit, answer instanceof ModbusRequest.Lost && tookUs >= unit.timeoutUs);

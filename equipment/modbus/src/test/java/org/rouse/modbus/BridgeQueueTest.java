@@ -37,8 +37,8 @@ class BridgeQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 900000", "5, 900000", "5, 1500000"})
-    void deadUnitsTakeASmallShareOfTheLineAndAreFoundAgain(int count, long waitsUs) {
+    @CsvSource({"1, 1, 900000", "3, 2, 900000", "5, 3, 900000", "5, 3, 1500000"})
+    void deadUnitsTakeASmallShareOfTheLineAndAreFoundAgain(int count, int eighths, long waitsUs) {
         line.waitsForAUnitUs = waitsUs;
         poll(9, line.connect(unit(9, 1)), 1_000_000);
         for (int id = 1; id <= count; id++) {
@@ -50,7 +50,7 @@ class BridgeQueueTest {
         unansweredUnits.clear();
         line.pass(200_000);
 
-        assertThat(line.wastedUs).isBetween(10_000_000L, (count == 1 ? 25 : 50) * Math.max(waitsUs, 1_000_000));
+        assertThat(line.wastedUs).isBetween(10_000_000L, (25 * eighths + 1) * Math.max(waitsUs, 1_000_000));
         assertThat(unansweredUnits).doesNotContain(9);
 
         line.dead.remove(1);
