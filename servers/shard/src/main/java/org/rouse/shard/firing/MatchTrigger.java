@@ -215,7 +215,7 @@ final class MatchTrigger extends Trigger {
                     rule, Reason.MISSED, changed, excuse("its match ended before any attempt with its newest values"));
         }
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
-        if (gone.isEmpty()) {
+        if (inputs.gone.isEmpty()) {
             pace.matchEnded();
         }
         if (!clockTurned && !tenure.isPaused()) {

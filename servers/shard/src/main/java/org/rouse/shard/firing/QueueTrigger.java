@@ -41,7 +41,7 @@ final class QueueTrigger extends Trigger {
     @Override
     void follow(DerivedMatches derived, Matcher.@Nullable Solution oldest) {
         accountForPassedOver(derived);
-        List<Effect> takes = new ArrayList<>(gone);
+        List<Effect> takes = new ArrayList<>(inputs.gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
             List<Effect> own = underWay.get(bound).takes();
@@ -50,7 +50,7 @@ final class QueueTrigger extends Trigger {
             }
             takes.addAll(own);
         }
-        Matcher.Solution next = takes.size() == gone.size() ? oldest : match(takes);
+        Matcher.Solution next = takes.size() == inputs.gone.size() ? oldest : inputs.match(takes);
         Match head = derived.timeline.current();
         if (head != null
                 && next != null
@@ -70,7 +70,7 @@ final class QueueTrigger extends Trigger {
         followForemost(derived, head);
         if (next == null) {
             // Until the copy shows a commit, it lacks what that put too, which may be the next match.
-            if (bound == 0 && gone.isEmpty()) {
+            if (bound == 0 && inputs.gone.isEmpty()) {
                 retriedSinceWallUs = null;
                 pace.matchEnded();
             }
@@ -88,7 +88,7 @@ final class QueueTrigger extends Trigger {
         Match passed = passedOver;
         passedOver = null;
         if (passed != null
-                && !allShown(passed.events())
+                && !inputs.showAll(passed.events())
                 && passed.events().stream().noneMatch(this::hasExpired)) {
             derived.history.settle(Math.max(passed.beginUs(), derived.timeline.horizonUs()));
         }
@@ -117,7 +117,7 @@ final class QueueTrigger extends Trigger {
         OwedFiring due = owe(derived, head, head.beginUs());
         if (bound != null && events.containsAll(head.events())) {
             due.tried();
-        } else if (bound != null && allShown(events)) {
+        } else if (bound != null && inputs.showAll(events)) {
             passedOver = head;
         }
     }

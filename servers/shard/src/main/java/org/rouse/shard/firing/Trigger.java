@@ -13,17 +13,14 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
-import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Verb;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
-import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.home.HomeTransaction;
@@ -35,14 +32,11 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.DeviceTupleIds;
-import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
 /** One rule, its match, and the firings that it has under way. */
 abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueTrigger {
     static final String MATCH_ENDED = "its match ended before the decision";
-
-    private static final long FAULTS_LOGGED_EVERY_US = 1_000_000;
 
     final Firings firings;
     final Tenure tenure;
@@ -59,10 +53,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final Choice choice;
     final RuleHours schedule;
     final Repeats repeats;
-    /** What its commits have taken in another building, and the copy of that bag still shows. */
-    final List<Effect.Take> gone = new ArrayList<>(0);
+    final WatchedBags inputs;
 
-    /** The watched bag that changed last, and a count of all their changes. */
+/** The watched bag that changed last, and a count of all their changes. */
     String changed;
 
     int changes;
@@ -84,10 +77,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** What the rule's earlier text owed for the match that this one finds. */
     private @Nullable OwedFiring inherited;
 
-    /** False once all its devices have joined after a pause. */
-    private boolean mayBeResuming = true;
-
-    private final boolean hasAlternatives;
     private final List<String> bags;
     private final RestoreWait restoreWait;
     private final Spender spender;
@@ -95,9 +84,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private final LoopSense loopSense;
 
     private Loop.@Nullable Timer enabling;
-    private long faultLoggedUs = Long.MIN_VALUE / 2;
+    
     private boolean retired;
-    private boolean isFaulty;
+    
 
     Trigger(Firings firings, long id, Rule rule) {
         this.firings = firings;
@@ -105,8 +94,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.tenure = firings.tenure;
         this.rule = rule;
         pace = new Pace(tenure, id, firings.random, rule.priority(), () -> firings.review(this));
-        hasAlternatives = Alternatives.occurIn(rule.when());
-        choice = new Choice(tenure, rule, () -> view(List.of()));
         schedule = RuleHours.of(rule);
         repeats = new Repeats(tenure, id, rule, schedule.isDaily());
         watched = rule.when().stream()
@@ -118,7 +105,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         restoreWait = new RestoreWait(this, tenure, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
-        noteGone(tenure.state().takenAbroad().by(rule.name()));
+        inputs = new WatchedBags(this);
+ choice = new Choice(tenure, rule, () -> inputs.view(List.of()));
         bags = rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
@@ -145,25 +133,24 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 : new MatchTrigger(firings, id, rule);
     }
 
-    /** Brings the match up to date with the bags, and starts or cancels firings to suit. A part of a bag proves nothing, so the rule then stands still. */
+    /** Brings the match up to date with the bags, and starts or cancels firings to suit.  */
     final void review() {
         reviewIfPossible();
         changedUs = null;
     }
 
     private void reviewIfPossible() {
-        if (retired || lacksABag()) {
+        if (retired || inputs.lackOne()) {
             return;
         }
-        gone.removeIf(take -> !isShown(take));
-        Matcher.Solution solution = match(gone);
+        Matcher.Solution solution = inputs.match();
         if (restoreWait.holdsBack(solution != null)) {
             return;
         }
         // Only a timer needs to know when a minute that is shown late began.
         boolean isDated = !changed.equals(Names.CLOCK) || dwellUs() > 0;
         MatchTimeline.Sight sight =
-                new MatchTimeline.Sight(changed, isDated ? changedUs : null, view(gone), awaited(), solution);
+                new MatchTimeline.Sight(changed, isDated ? changedUs : null, inputs.view(inputs.gone), inputs.awaited(), solution);
         DerivedMatches derived = matches != null ? matches : begin(sight);
         derived.observe(sight);
         follow(derived, solution);
@@ -174,7 +161,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** Whether what an alarm of this kind says of the rule is still so, or cannot be told. */
     final boolean causeLasts(String kind) {
         Mark mark = tenure.state().mark(id);
-        boolean isUnknown = isFaulty || lacksABag();
+        boolean isUnknown = inputs.isFaulty() || inputs.lackOne();
         Match current = matches == null ? null : matches.timeline.current();
         boolean hasCommitted = current != null && history().commitIn(current) != null;
         return switch (kind) {
@@ -196,16 +183,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
         inherited = null;
         return derived;
-    }
-
-    private boolean lacksABag() {
-        for (String bag : watched) {
-            if (tenure.state().shelves().bag(bag) == null
-                    || tenure.state().copies().isUnfinished(bag)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     final long dwellUs() {
@@ -230,7 +207,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (due == null || (matches != null && current != null && matches.history.commitIn(current) != null)) {
             return;
         }
-        Matcher.Solution same = heir == null || heir.lacksABag() ? null : heir.match(heir.gone);
+        Matcher.Solution same = heir == null || heir.inputs.lackOne() ? null : heir.inputs.match();
         if (heir != null
                 && same != null
                 && MatchTimeline.eventsIn(same.effects()).containsAll(due.events)) {
@@ -254,14 +231,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (owed != null) {
             owed.watch(this::holdup);
         }
-        Disabled disabled = disabled();
-        if (tenure.isPaused()
-                || (isResuming()
-                        && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves())
-                                instanceof Matcher.Solution))) {
-            return false;
-        }
-        if (enabling != null) {
+        if (tenure.isPaused() || inputs.awaitAJoin()) {
+ return false;
+ }
+ Disabled disabled = disabled();
+if (enabling != null) {
             enabling.cancel();
         }
         enabling = disabled == null
@@ -307,44 +281,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** The firing that is next to commit. */
     abstract @Nullable HomeTransaction foremost();
 
-    /** The oldest way to meet the {@code when} lines once some tuples are taken. */
-    final Matcher.@Nullable Solution match(List<? extends Effect> takes) {
-        Matcher.Result result = Matcher.solve(rule.when(), Map.of(), view(takes));
-        isFaulty = result instanceof Matcher.Fault;
-        if (result instanceof Matcher.Fault fault) {
-            log(fault);
-        }
-        return result instanceof Matcher.Solution solution ? solution : null;
-    }
-
-    /** The committed writes that count for this rule, and have yet to reach its bags. */
-    private List<Effect> awaited() {
-        return tenure.state().spread().missingFrom(watched, hasAlternatives);
-    }
-
-    /** The bags as they were last heard, with every commit whole, and without some tuples. */
-    private Bags view(List<? extends Effect> takes) {
-        Bags shelves = tenure.isPaused()
-                ? firings.unlogged
-                : isResuming()
-                        ? UnloggedBags.asLastHeard(tenure)
-                        : tenure.state().shelves();
-        List<Effect> effects = new ArrayList<>(awaited());
-        effects.addAll(takes);
-        return effects.isEmpty()
-                ? shelves
-                : (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, effects);
-    }
-
-    /** The logged readings of a device are from before a pause until it has joined again. */
-    private boolean isResuming() {
-        mayBeResuming = mayBeResuming
-                && watched.stream()
-                        .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
-                                && tenure.state().device(bag).beforeResume() != null);
-        return mayBeResuming;
-    }
-
     /** The match that stands is due, and has been since this time within it. */
     final OwedFiring owe(DerivedMatches derived, Match match, long atUs) {
         if (owed != null && !isOwedFor(owed, derived, match)) {
@@ -368,15 +304,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             owed.stopWatching();
             owed = null;
         }
-    }
-
-    final boolean allShown(List<Effect.Take> takes) {
-        for (Effect.Take take : takes) {
-            if (!isShown(take)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     final HomeTransaction fire(
@@ -431,7 +358,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Override
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            noteGone(decision.getOpsList());
+            inputs.noteGone(decision.getOpsList());
             loopSense.committed();
             Pace.Count count = isCountWhole() ? Pace.Count.WHOLE : Pace.Count.DOUBTED;
             firings.committed(decision, pace.committed(transaction.reachedDevices()), count);
@@ -440,17 +367,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
-    }
-
-    /** Only in the bags that {@code when} takes from. The actions may have swapped another's tuple for one that still fits. */
-    private void noteGone(List<Op> committed) {
-        for (Op op : committed) {
-            if (op.getVerb() == Verb.GET
-                    && taken.contains(op.getBag())
-                    && !tenure.plan().owns(op.getBag())) {
-                gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
-            }
-        }
     }
 
     /** A rule that takes a token beside a reading follows the reading. One that takes events or requests serves each. */
@@ -484,9 +400,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private @Nullable String holdup() {
         Disabled disabled = disabled();
         HomeTransaction firing = foremost();
-        if (tenure.isPaused() || (firing == null && isResuming())) {
-            return "its building is paused";
-        }
+        if (tenure.isPaused()) { return "its building is paused"; }
+        if (firing == null && inputs.awaitAJoin()) { return "a device that it reads has yet to join again after a pause"; }
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
         }
@@ -495,21 +410,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     private @Nullable Disabled disabled() {
         return tenure.state().notes().disabled(rule.name(), tenure.steadyUs());
-    }
-
-    /** Nobody can tell whether the rule matches, so it fails as a firing would with these lines. */
-    private void log(Matcher.Fault fault) {
-        if (tenure.steadyUs() - faultLoggedUs >= FAULTS_LOGGED_EVERY_US) {
-            faultLoggedUs = tenure.steadyUs();
-            String bag = rule.when().get(fault.line()).bag();
-            firings.failures.abort(rule, Reason.NOK, bag != null ? bag : changed, fault.cause());
-            firings.failures.alarm("unworkable", rule, "its when cannot be worked out: " + fault.cause());
-        }
-    }
-
-    private boolean isShown(Effect.Take take) {
-        IndexedBag bag = tenure.state().shelves().bag(take.bag());
-        return bag != null && bag.get(take.entry().id()) != null;
     }
 
     private static List<String> bagsOf(Rule rule, Line.Verb verb) {

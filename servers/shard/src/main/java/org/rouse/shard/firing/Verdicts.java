@@ -151,7 +151,7 @@ final class Verdicts {
         Match current = timeline.current();
         return !match.events().isEmpty()
                 && ((current != null && current.events().equals(match.events()))
-                        || (timeline.matchAt(match.endUs()) != null && trigger.allShown(match.events())));
+                        || (timeline.matchAt(match.endUs()) != null && trigger.inputs.showAll(match.events())));
     }
 
     /** False while it waits. */
@@ -177,7 +177,7 @@ final class Verdicts {
                         unknown,
                         needsRecord);
             } else {
-                String why = trigger.allShown(match.events()) ? "its match ended" : "its event expired or was taken";
+                String why = trigger.inputs.showAll(match.events()) ? "its match ended" : "its event expired or was taken";
                 failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
             }
         }
