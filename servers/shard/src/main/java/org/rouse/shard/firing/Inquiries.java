@@ -130,7 +130,7 @@ final class Inquiries {
      */
     private long patienceUs(Takeover takeover) {
         List<String> bags = takeover.unheard();
-        if (!isSafety) {
+        if (!isSafety || !takeover.lasts()) {
             return wakePeriodUs(bags, true) + REACH_US;
         }
         if (takeover.carriers().isEmpty()) {

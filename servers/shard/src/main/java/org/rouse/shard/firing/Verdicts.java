@@ -142,7 +142,7 @@ final class Verdicts {
         }
         return !stillWaits(match)
                 && (history.wasOwed(match)
-                        || match.endUs() - match.beginUs() >= timeline.blurUs(match.beginUs())
+                        || match.endUs() - match.beginUs() >= MatchTimeline.BLUR_US
                         || !timeline.isBlurred(match.beginUs(), match.endUs()));
     }
 
@@ -161,7 +161,7 @@ final class Verdicts {
             boolean isSure = isSure(match);
             List<String> unheard = isSure ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
             if (!unheard.isEmpty() && !isFinal && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
-                return false;
+ return false;
             }
             if (!unheard.isEmpty()) {
                 failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
@@ -242,12 +242,17 @@ final class Verdicts {
     /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */
     private boolean judge(Takeover takeover) {
         Match match = timeline.matchAt(takeover.atUs());
-        if (match == null
-                || !takeover.mayBeANewMatch()
-                || history.settledWithin(match.beginUs(), takeover.atUs()) == null
-                || history.settledWithin(takeover.atUs(), takeover.untilUs()) != null) {
+        if (match == null || !takeover.mayBeANewMatch()) {
             return true;
         }
+        boolean isSettledBefore = history.settledWithin(match.beginUs(), takeover.atUs()) != null;
+        boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
+        if (isSettledAfter && !isSettledBefore && takeover.before() == Track.Watch.BLIND) {
+            judgeWhatCameBefore(match, takeover);
+        }
+        if (isSettledAfter || !isSettledBefore) {
+ return isSettledAfter || takeover.before() != Track.Watch.BLIND;
+ }
         if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
             return false;
         }
@@ -268,6 +273,18 @@ final class Verdicts {
                 true);
         history.settle(takeover.atUs());
         return true;
+    }
+
+    /** A commit after a blind time may not be for the match that was due before it. */
+    private void judgeWhatCameBefore(Match match, Takeover takeover) {
+        if (takeover.joiner().at(takeover.atUs() - 1).atUs() - timeline.beganUs(match) >= dwellUs) {
+            failures.mayHaveMissed(
+                    rule,
+                    "its match may have ended and begun again while " + FailureLog.wentUnheard(takeover.unheard()),
+                    takeover.unheard(),
+                    !history.wasAttempted(match));
+            history.settle(match.beginUs());
+        }
     }
 
     private void tellOfRepeats(Match match) {
