@@ -15,6 +15,8 @@ The rule remembers its last commit and which matches are settled, each by a time
 
 A pause is no special case: the steps follow what was heard in it. A new leader reads the same steps.
 
+**Result.** None of the same 1,000 histories is wrong, nor any of 5,000 new ones.
+
 ## Options
 
 | option | result |
@@ -34,6 +36,7 @@ A pause is no special case: the steps follow what was heard in it. A new leader 
 - *A changed value makes the match due for good.* A value in the middle of a backlog did, and the rule fired again with the value that it had fired with.
 - *The step of a boot is observed.* The boot is logged before the first reading, so for a microsecond the old value looked sure, which hid a possible bridge.
 - *The times of a device that joins after a pause are right.* Its firmware dropped the reading that still stood, and sensed it afresh at the join. Three rooms got false or no records. It now keeps it. Firmware of 0.3.0 still dates it late.
+- *A sample's age is right.* Frames that queued in a frozen gateway were dated by when it read them, and an 18 s match passed for 15 s. A gateway that has stood still for 1.5 s now takes them for lost, and the devices repeat them.
 - *Steps from before an outage of all coordinators are useless.* Later readings cannot be set beside them, but verdicts were waiting in them. Those are now given first.
 
 ## Waits
@@ -43,6 +46,6 @@ so it gets a heartbeat. Firing after 5 s there would repeat matches for a fault 
 
 ## What it did not do
 
-The package did not shrink: it went from 4,792 lines to about 5,900. The evaluators that went were 1,084 lines, but asking, and saying who was unheard, are new.
+The package did not shrink: it went from 4,792 lines to about 5,800. The evaluators that went were 1,084 lines, but asking, and saying who was unheard, are new.
 A restore's unknown health still keeps a rule from its timeline (`RestoreWait`) instead of being a step. That class only reads the trigger's one search.
 A line that more than 16 tuples fit keeps only whether the whole rule matched, so for it the order of arrival still counts.

@@ -45,7 +45,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
-    private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
+    private final Stalls stalls = new Stalls();
+ private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
     private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
 
     /**
@@ -124,7 +125,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void tick() {
-        air.strain().measure();
+        stalls.tick(loop.nowUs());
+ air.strain().measure();
     }
 
     /** A backup that has never served knows of no device, and must not be taken for better off than it is. */
@@ -255,7 +257,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             peer.replyRejoin();
         } else if (incarnation > peer.incarnation) {
             UplinkItems.passOn(peer, incarnation, received.items());
-        } else {
+        } else if (!(stalls.mayHaveHeldUp(nowUs) && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
             policy.heard(peer, received.items());
             UplinkItems.take(peer, received, nowUs);
         }

@@ -118,6 +118,15 @@ class DeadDetectorTest {
         assertStory(stage, "committed", REPEAT);
     }
 
+    @Test
+    void aMatchThatWasNeverTriedBeforeItsSensorsPowerCutMayBeAnotherThanTheOneThatFires() {
+        Stage stage = firstFire("safety", "when")
+                .fault("at: 5s, do: jam, target: device a/smoke-1, for: 60s")
+                .fault("at: 20s, do: kill, target: device a/smoke-1, for: 30s");
+
+        assertStory(stage, "committed", MAY_HAVE_MISSED);
+    }
+
     private static Played assertStory(Stage stage, String... attempts) {
         Played played = stage.play(400);
         assertThat(played.attempts("smoke")).extracting(Played::story).containsExactly(attempts);

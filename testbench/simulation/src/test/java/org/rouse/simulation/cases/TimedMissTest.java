@@ -143,6 +143,16 @@ class TimedMissTest {
         assertThat(standing.join()).containsExactly("missed warm");
     }
 
+    @Test
+    void aReadingThatQueuedInAFrozenGatewayKeepsItsTime() {
+        Stage stage = rule(SMOKE)
+                .fault("at: 10s, do: pause, target: gateway a/gw, for: 40s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(35_000, "a/smoke", 0, "");
+
+        assertOutcome(stage, 1);
+    }
+
     private Stage acrossABlackout(String lines, int seconds) {
         return rule(lines)
                 .sample(20_000, "a/smoke", 1, "")
