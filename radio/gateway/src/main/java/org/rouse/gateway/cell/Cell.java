@@ -46,7 +46,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
     private final Stalls stalls = new Stalls();
- private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
+    private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
     private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
 
     /**
@@ -126,7 +126,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     @Override
     public void tick() {
         stalls.tick(loop.nowUs());
- air.strain().measure();
+        air.strain().measure();
     }
 
     /** A backup that has never served knows of no device, and must not be taken for better off than it is. */
@@ -257,7 +257,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             peer.replyRejoin();
         } else if (incarnation > peer.incarnation) {
             UplinkItems.passOn(peer, incarnation, received.items());
-        } else if (!(stalls.mayHaveHeldUp(nowUs) && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
+        } else if (!(stalls.dropsSamples(nowUs)
+                && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
             policy.heard(peer, received.items());
             UplinkItems.take(peer, received, nowUs);
         }

@@ -3,6 +3,8 @@ package org.rouse.gateway.cell;
 /**
  * Notices that the gateway's process has stood still. A sample says how old it was when its frame was made, so those that queued meanwhile
  * would pass for younger than they are. Their frames are taken for lost, and the devices repeat them with their true ages.
+ *
+ * <p>A gateway that stalls again and again would then hear nothing, so it takes what has queued after all but the first.
  */
 final class Stalls {
     /** A shard allows a second for the error of a sample's time, and a session ticks many times in this. */
@@ -11,17 +13,30 @@ final class Stalls {
     /** The frames that queued have been read by then. */
     private static final long DRAINS_US = 100_000;
 
+    /** A device repeats its samples within this. */
+    private static final long REPEATS_US = 4_000_000;
+
     private long tickedUs = Long.MAX_VALUE;
+    private long stalledUs = Long.MIN_VALUE / 2;
     private long drainedUs = Long.MIN_VALUE;
 
     void tick(long nowUs) {
-        if (nowUs - STALL_US > tickedUs) {
-            drainedUs = nowUs + DRAINS_US;
+        if (hasJustStalled(nowUs)) {
+            drainedUs = wasSteady() ? nowUs + DRAINS_US : drainedUs;
+            stalledUs = nowUs;
         }
         tickedUs = nowUs;
     }
 
-    boolean mayHaveHeldUp(long nowUs) {
-        return nowUs - STALL_US > tickedUs || nowUs < drainedUs;
+    boolean dropsSamples(long nowUs) {
+        return hasJustStalled(nowUs) ? wasSteady() : nowUs < drainedUs;
+    }
+
+    private boolean hasJustStalled(long nowUs) {
+        return nowUs - STALL_US > tickedUs;
+    }
+
+    private boolean wasSteady() {
+        return tickedUs - stalledUs > REPEATS_US;
     }
 }

@@ -15,7 +15,9 @@ final class DerivedMatches {
     /** Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind. */
     static DerivedMatches of(Trigger trigger, MatchTimeline.Sight sight, long startUs) {
         // A rule that starts now has steps in the log only if it was set aside, and nobody has followed them since.
- RulePast past = startUs == Track.EVER_US ? trigger.tenure.state().pasts().of(trigger.id) : RulePast.getDefaultInstance();
+        RulePast past = startUs == Track.EVER_US
+                ? trigger.tenure.state().pasts().of(trigger.id)
+                : RulePast.getDefaultInstance();
         if (!past.getBeforeOutage()) {
             return new DerivedMatches(trigger, past, sight, startUs);
         }

@@ -213,6 +213,9 @@ final class MatchTimeline {
      */
     @Nullable
     Long observe(Sight sight, boolean isSpent) {
+        if (tracks.isEmpty() && !isSpent && agreesWith(sight)) {
+            return null;
+        }
         long nowUs = Math.max(tenure.steadyUs(), newestUs + 1);
         Long breakUs = revealBreak(sight);
         Long stepUs = addSteps(sight, nowUs);
@@ -229,8 +232,7 @@ final class MatchTimeline {
         }
         newestUs = latestUs;
         // The steps do not tell of a search that cannot be worked out, and a rule without steps has only this.
-        Match current = current();
-        if (!Objects.equals(current == null ? null : current.events, eventsOf(sight))) {
+        if (!agreesWith(sight)) {
             newestUs = Math.max(nowUs, newestUs + 1);
             extend(newestUs, eventsOf(sight));
         }
@@ -245,14 +247,8 @@ final class MatchTimeline {
 
     /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is given more room. */
     void forgetOld(long neededUs) {
-        long atUs = tenure.steadyUs();
-        for (Track track : tracks) {
-            atUs = Math.min(atUs, track.watermarkUs());
-        }
-        atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
-        atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
-        for (Track track : tracks) {
-            track.forgetBefore(atUs);
+        if (!tracks.isEmpty()) {
+            forgetSteps(neededUs);
         }
         long beforeUs = horizonUs;
         findHorizon();
@@ -269,6 +265,18 @@ final class MatchTimeline {
         headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
         if (head != null) {
             matches.set(0, new Match(horizonUs, head.endUs, head.events));
+        }
+    }
+
+    private void forgetSteps(long neededUs) {
+        long atUs = tenure.steadyUs();
+        for (Track track : tracks) {
+            atUs = Math.min(atUs, track.watermarkUs());
+        }
+        atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
+        atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
+        for (Track track : tracks) {
+            track.forgetBefore(atUs);
         }
     }
 
@@ -359,6 +367,11 @@ final class MatchTimeline {
         if (events != null && (current == null || ends)) {
             matches.add(new Match(atUs, OPEN, events));
         }
+    }
+
+    private boolean agreesWith(Sight sight) {
+        Match current = current();
+        return Objects.equals(current == null ? null : current.events, eventsOf(sight));
     }
 
     private static @Nullable List<Effect.Take> eventsOf(Sight sight) {

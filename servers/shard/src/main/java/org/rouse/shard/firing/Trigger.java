@@ -55,7 +55,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final Repeats repeats;
     final WatchedBags inputs;
 
-/** The watched bag that changed last, and a count of all their changes. */
+    /** The watched bag that changed last, and a count of all their changes. */
     String changed;
 
     int changes;
@@ -84,9 +84,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private final LoopSense loopSense;
 
     private Loop.@Nullable Timer enabling;
-    
+
     private boolean retired;
-    
 
     Trigger(Firings firings, long id, Rule rule) {
         this.firings = firings;
@@ -106,7 +105,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
         inputs = new WatchedBags(this);
- choice = new Choice(tenure, rule, () -> inputs.view(List.of()));
+        choice = new Choice(tenure, rule, () -> inputs.view(List.of()));
         bags = rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
@@ -149,8 +148,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
         // Only a timer needs to know when a minute that is shown late began.
         boolean isDated = !changed.equals(Names.CLOCK) || dwellUs() > 0;
-        MatchTimeline.Sight sight =
-                new MatchTimeline.Sight(changed, isDated ? changedUs : null, inputs.view(inputs.gone), inputs.awaited(), solution);
+        MatchTimeline.Sight sight = new MatchTimeline.Sight(
+                changed, isDated ? changedUs : null, inputs.view(inputs.gone), inputs.awaited(), solution);
         DerivedMatches derived = matches != null ? matches : begin(sight);
         derived.observe(sight);
         follow(derived, solution);
@@ -232,10 +231,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             owed.watch(this::holdup);
         }
         if (tenure.isPaused() || inputs.awaitAJoin()) {
- return false;
- }
- Disabled disabled = disabled();
-if (enabling != null) {
+            return false;
+        }
+        Disabled disabled = disabled();
+        if (enabling != null) {
             enabling.cancel();
         }
         enabling = disabled == null
@@ -400,8 +399,9 @@ if (enabling != null) {
     private @Nullable String holdup() {
         Disabled disabled = disabled();
         HomeTransaction firing = foremost();
-        if (tenure.isPaused()) { return "its building is paused"; }
-        if (firing == null && inputs.awaitAJoin()) { return "a device that it reads has yet to join again after a pause"; }
+        if (tenure.isPaused() || (firing == null && inputs.awaitAJoin())) {
+            return "its building is paused";
+        }
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
         }

@@ -161,7 +161,7 @@ final class Verdicts {
             boolean isSure = isSure(match);
             List<String> unheard = isSure ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
             if (!unheard.isEmpty() && !isFinal && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
- return false;
+                return false;
             }
             if (!unheard.isEmpty()) {
                 failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
@@ -177,7 +177,8 @@ final class Verdicts {
                         unknown,
                         needsRecord);
             } else {
-                String why = trigger.inputs.showAll(match.events()) ? "its match ended" : "its event expired or was taken";
+                String why =
+                        trigger.inputs.showAll(match.events()) ? "its match ended" : "its event expired or was taken";
                 failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
             }
         }
@@ -251,8 +252,8 @@ final class Verdicts {
             judgeWhatCameBefore(match, takeover);
         }
         if (isSettledAfter || !isSettledBefore) {
- return isSettledAfter || takeover.before() != Track.Watch.BLIND;
- }
+            return isSettledAfter || takeover.before() != Track.Watch.BLIND;
+        }
         if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
             return false;
         }

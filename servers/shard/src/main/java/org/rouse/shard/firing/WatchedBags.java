@@ -46,7 +46,8 @@ final class WatchedBags {
     /** A bag that has yet to be followed, or a part of one, proves nothing. */
     boolean lackOne() {
         for (String bag : trigger.watched) {
-            if (tenure.state().shelves().bag(bag) == null || tenure.state().copies().isUnfinished(bag)) {
+            if (tenure.state().shelves().bag(bag) == null
+                    || tenure.state().copies().isUnfinished(bag)) {
                 return true;
             }
         }
@@ -83,18 +84,23 @@ final class WatchedBags {
         Bags heard = lastHeard();
         List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);
-        return effects.isEmpty() ? heard : (bag, pattern) -> Overlay.find(heard.find(bag, pattern), bag, pattern, effects);
+        return effects.isEmpty()
+                ? heard
+                : (bag, pattern) -> Overlay.find(heard.find(bag, pattern), bag, pattern, effects);
     }
 
     /** Whether the match rests on what a pause heard. A firing cannot bind that until the device has joined again. */
     boolean awaitAJoin() {
-        return isResuming() && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves()) instanceof Matcher.Solution);
+        return isResuming()
+                && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves()) instanceof Matcher.Solution);
     }
 
     /** Only in the bags that {@code when} takes from. The actions may have swapped another's tuple for one that still fits. */
     void noteGone(List<Op> committed) {
         for (Op op : committed) {
-            if (op.getVerb() == Verb.GET && trigger.taken.contains(op.getBag()) && !tenure.plan().owns(op.getBag())) {
+            if (op.getVerb() == Verb.GET
+                    && trigger.taken.contains(op.getBag())
+                    && !tenure.plan().owns(op.getBag())) {
                 gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
             }
         }

@@ -90,8 +90,8 @@ public final class Watermarks {
             Sample sample = item.getSample();
             Hearing hearing = hearing(device.getName());
             // Between the two ends of an overflow the device is heard, and passes readings over all the same.
- boolean followsGap = sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
-hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
+            boolean followsGap = sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
+            hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
             if (sample.hasAfterPreviousMs()
                     || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
                     || sample.getNumber()
