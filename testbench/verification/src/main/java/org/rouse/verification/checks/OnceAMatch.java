@@ -105,7 +105,13 @@ final class OnceAMatch {
         if (told.stream().anyMatch(moment -> moment.truth() != Truth.TRUE)) {
             return true;
         }
-        long knownUs = told.get(told.size() - 1).knownUs();
+        // The reading that set the second commit off is always recent, and is not the one that fills the break.
+        long setOffUs = Witness.of(history, whole, second).fromUs();
+        long knownUs = told.stream()
+                .filter(moment -> moment.atUs() < setOffUs - history.slackUs())
+                .mapToLong(Moment::knownUs)
+                .max()
+                .orElse(told.get(told.size() - 1).knownUs());
         boolean wasLate = knownUs > Witness.of(history, whole, second).votedUs() - Times.SECOND_US / 2
                 || history.outages().disturbing(FaultLine.Target.COORDINATOR).touches(knownUs, untilUs);
         return wasLate
