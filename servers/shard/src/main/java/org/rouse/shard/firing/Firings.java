@@ -74,6 +74,9 @@ public final class Firings {
         this.random = random;
         failures = new FailureLog(tenure, home);
         unlogged = new UnloggedBags(tenure, (bag, changedUs) -> {
+            if (changedUs != null) {
+                watermarks.heardInPause(bag, changedUs);
+            }
             bagChanged(bag, changedUs);
             tenure.agenda().matchNow();
         });

@@ -16,6 +16,9 @@ import org.rouse.shard.leading.Tenure;
  * the unheard lines showed, and is surely false on both sides. Until then those lines are asked. If they do not answer, it may have been missed.
  */
 final class Verdicts {
+    /** A sensor takes its first reading within this of its boot. Until then it shows the one from before. */
+    private static final long FIRST_READING_US = 100_000;
+
     private final Tenure tenure;
     private final Trigger trigger;
     private final FailureLog failures;
@@ -264,7 +267,7 @@ final class Verdicts {
         if (takeover.lasts() && history.commitIn(match) == null) {
             return true;
         }
-        if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? MatchTimeline.BLUR_US : 0)) {
+        if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? FIRST_READING_US : 0)) {
             return !takeover.lasts();
         }
         failures.mayHaveMissed(

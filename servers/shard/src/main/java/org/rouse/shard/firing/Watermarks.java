@@ -74,6 +74,7 @@ public final class Watermarks {
         Hearing hearing = hearings.get(bag);
         long untilUs = hearing == null ? Track.EVER_US : hearing.untilUs;
         return tenure.plan().devices().containsKey(bag)
+                        && !tenure.state().device(bag).isSampledBeforeAnOutage()
                 ? Math.max(untilUs, tenure.state().device(bag).sampledUs())
                 : untilUs;
     }
@@ -116,6 +117,12 @@ public final class Watermarks {
         if (!waiting.isEmpty()) {
             waiting.removeIf(inquiries -> !inquiries.poll());
         }
+    }
+
+    /** A paused shard has heard a sample that was taken then, and does not log it. */
+    void heardInPause(String device, long takenUs) {
+        Hearing hearing = hearing(device);
+        hearing.untilUs = Math.max(hearing.untilUs, takenUs);
     }
 
     /** Whether anything is known to be wrong with the way to the bag. */

@@ -236,6 +236,11 @@ public final class DeviceState {
         return loggedSample;
     }
 
+    /** Whether the steady clock may have missed some time since its newest sample, so that later ones can seem older than that. */
+    public boolean isSampledBeforeAnOutage() {
+        return outageUs > 0;
+    }
+
     /** When the newest logged sample was taken, on the steady clock. */
     public long sampledUs() {
         return sampledUs;

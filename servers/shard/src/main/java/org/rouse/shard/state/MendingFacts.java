@@ -142,12 +142,14 @@ final class MendingFacts {
     private static void restartTimers(ShardState state, long steadyUs) {
         state.marks.replaceAll((rule, mark) -> mark.getFired()
                 ? mark.toBuilder().clearFiredSteadyUs().build()
-                : mark.toBuilder()
-                        .setSinceSteadyUs(steadyUs)
-                        .setBeganSteadyUs(state.factVersion >= 4 ? mark.getBeganSteadyUs() : steadyUs)
-                        .clearBeganWallUs()
-                        .clearCrossedOutage()
-                        .build());
+                : state.factVersion >= 4
+                        ? mark.toBuilder().setSinceSteadyUs(steadyUs).build()
+                        : mark.toBuilder()
+                                .setSinceSteadyUs(steadyUs)
+                                .setBeganSteadyUs(steadyUs)
+                                .clearBeganWallUs()
+                                .clearCrossedOutage()
+                                .build());
     }
 
     private static void begin(ShardState state, Epoch epoch) {
