@@ -83,6 +83,24 @@ class OpenMatchBugsTest {
         assertThat(Soak.runRoom(201916, null).failures()).isEmpty();
     }
 
+    @Test
+    @KnownBug(name = BUG, failsWith = NO_RECORD)
+    void aMatchAfterASensorsPowerCutInAnOutageOfAllCoordinatorsIsOnRecord() {
+        assertThat(Soak.runRoom(300434, null).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = BUG, failsWith = "no-false-miss")
+    void aReadingFromBeforeAPowerCutMakesNoSureMiss() {
+        assertThat(Soak.runRoom(203478, null).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = BUG, failsWith = "`repeat` alarm")
+    void aSensorThatBootsInAPauseProvesNoRepeat() {
+        assertThat(Soak.runRoom(204498, null).failures()).isEmpty();
+    }
+
     private Stage stage(String head) {
         return new Stage(folder)
                 .device("a/s-1", "sensor", "0")

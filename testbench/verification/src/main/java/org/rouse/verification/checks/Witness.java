@@ -46,13 +46,17 @@ record Witness(long fromUs, long votedUs) {
         return new Witness(fromUs, Math.min(votedUs, commit.decidedUs()));
     }
 
-    /** How many of the rule's commits each stretch has. One that saw its lines just as they ended goes to the stretch before. */
+    /**
+     * How many matches of each stretch have surely committed. A commit that saw its lines just as they ended goes to the stretch before, and
+     * one that may be a repeat adds none.
+     */
     static int[] commitsIn(List<Stretch> stretches, History history, Rule rule) {
         int[] commits = new int[stretches.size()];
         for (Commit commit : history.firings(rule)) {
             long seenUs = of(history, rule, commit).fromUs();
             int begun = Times.countUpTo(stretches, stretch -> stretch.begin().atUs(), seenUs);
-            if (begun > 0) {
+            if (begun > 0
+                    && (commits[begun - 1] == 0 || !commit.attempt().doubt().mayBeRepeat())) {
                 commits[begun - 1]++;
             }
         }
