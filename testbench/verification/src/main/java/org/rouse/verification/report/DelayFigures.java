@@ -28,8 +28,9 @@ final class DelayFigures {
     private DelayFigures() {}
 
     static void write(History history, ObjectNode json) {
-        new Distribution(history.commits().stream().flatMapToLong(DelayFigures::halfAppliedUs))
-                .writeTo(json.putObject("half_applied_ms"));
+        Distribution halfApplied = new Distribution(history.commits().stream().flatMapToLong(DelayFigures::halfAppliedUs));
+        halfApplied.writeTo(json.putObject("half_applied_ms"));
+        halfApplied.writeHistogramTo(json.putArray("half_applied_ms_histogram"));
         new Distribution(history.devices().stream().flatMapToLong(device -> boundLocksUs(history, device)))
                 .writeTo(json.putObject("lock_ms"));
         new Distribution(Votes.contradictions(history).stream().mapToLong(Votes.Contradiction::staleUs))

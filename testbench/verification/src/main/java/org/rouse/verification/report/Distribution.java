@@ -1,7 +1,12 @@
 package org.rouse.verification.report;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.verification.history.Times;
@@ -9,6 +14,8 @@ import org.rouse.verification.room.Expected;
 
 /** Lengths of time, some of which may be endless. Percentiles are by nearest rank, so each is a value that occurred. */
 final class Distribution {
+    private static final MathContext BUCKET = new MathContext(3, RoundingMode.CEILING);
+
     private final long[] sortedUs;
 
     Distribution(LongStream us) {
@@ -33,8 +40,23 @@ final class Distribution {
         return json.put("max", millis(1000));
     }
 
+    /** Pairs of a length and a count. Percentiles of several runs cannot be pooled, and these can. */
+    void writeHistogramTo(ArrayNode json) {
+        Map<Long, Long> counts = new TreeMap<>();
+        for (long us : sortedUs) {
+            long bucketUs = us == Expected.ENDLESS_US
+                    ? us
+                    : BigDecimal.valueOf(us).round(BUCKET).longValue();
+            counts.merge(bucketUs, 1L, Long::sum);
+        }
+        counts.forEach((us, count) -> json.addArray().add(millisUnlessEndless(us)).add(count));
+    }
+
     private @Nullable BigDecimal millis(int perMille) {
-        long us = percentileUs(perMille);
+        return millisUnlessEndless(percentileUs(perMille));
+    }
+
+    private static @Nullable BigDecimal millisUnlessEndless(long us) {
         return us == Expected.ENDLESS_US ? null : Times.millis(us);
     }
 }

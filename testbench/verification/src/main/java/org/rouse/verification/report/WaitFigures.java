@@ -28,7 +28,9 @@ final class WaitFigures {
         json.put(
                 "served",
                 expected.stream().filter(firing -> firing.servedBy() != null).count());
-        waits(expected).writeTo(json.putObject("wait_ms"));
+        Distribution waits = waits(expected);
+        waits.writeTo(json.putObject("wait_ms"));
+        waits.writeHistogramTo(json.putArray("wait_ms_histogram"));
         long quick = expected.stream().filter(WaitFigures::isQuick).count();
         json.put("within_1s", expected.isEmpty() ? 1.0 : (double) quick / expected.size());
         ObjectNode byRule = json.putObject("wait_ms_by_rule");
