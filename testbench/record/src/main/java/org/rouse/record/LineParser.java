@@ -67,6 +67,7 @@ final class LineParser {
                 new RecordLine.ColdStart(
                         name(line, "device"), number(line, "days").doubleValue());
             case TIMER_LAG -> new RecordLine.TimerLag(time(line, "late"), whole(line, "count"));
+            case USAGE -> usage(line);
             case DISAGREEMENT ->
                 new RecordLine.Disagreement(optional(line, "txn"), name(line, "one"), name(line, "other"));
             case CLOCK -> new RecordLine.Clock(time(line, "offset"), time(line, "uncertainty"));
@@ -182,6 +183,15 @@ final class LineParser {
                 name(line, "do"),
                 word(line, "target", FaultLine.Target.class),
                 name(line, "name"));
+    }
+
+    private static Usage usage(JsonNode line) {
+        return new Usage(
+                time(line, "from"),
+                time(line, "to"),
+                word(line, "role", Usage.Role.class),
+                word(line, "counter", Usage.Counter.class),
+                whole(line, "amount"));
     }
 
     private RecordLine.Run run(JsonNode line) {

@@ -65,6 +65,7 @@ public final class LineWriter implements Closeable {
             case WAKE_CALLS -> wakeCalls((RecordLine.WakeCalls) line);
             case COLD_START -> coldStart((RecordLine.ColdStart) line);
             case TIMER_LAG -> timerLag((RecordLine.TimerLag) line);
+            case USAGE -> usage((Usage) line);
             case DISAGREEMENT -> disagreement((RecordLine.Disagreement) line);
             case CLOCK -> clock((RecordLine.Clock) line);
             case RUN -> run((RecordLine.Run) line);
@@ -255,6 +256,14 @@ public final class LineWriter implements Closeable {
     private void timerLag(RecordLine.TimerLag line) throws IOException {
         time("late", line.lateUs());
         json.writeNumberField("count", line.count());
+    }
+
+    private void usage(Usage line) throws IOException {
+        time("from", line.fromUs());
+        time("to", line.toUs());
+        word("role", line.role());
+        word("counter", line.counter());
+        json.writeNumberField("amount", line.amount());
     }
 
     private void disagreement(RecordLine.Disagreement line) throws IOException {

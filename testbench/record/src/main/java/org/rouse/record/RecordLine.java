@@ -14,6 +14,7 @@ public sealed interface RecordLine
                 ClientAnswer,
                 Energy,
                 FaultLine,
+                Usage,
                 RecordLine.Run,
                 RecordLine.Clock,
                 RecordLine.Numbered,

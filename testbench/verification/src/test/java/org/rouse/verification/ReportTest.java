@@ -28,6 +28,7 @@ import org.rouse.record.Energy;
 import org.rouse.record.FileRecorder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
+import org.rouse.record.Usage;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.scenario.Settings;
 import org.rouse.tuples.Entry;
@@ -131,6 +132,36 @@ class ReportTest {
         assertThat(json.at("/battery_years/worst").asDouble()).isBetween(2.88, 2.90);
         assertThat(json.at("/flash_years/worst").asDouble()).isBetween(0.064, 0.066);
         assertThat(report.summary()).contains("2 of 3 expected", "p99 endless", "checks passed");
+    }
+
+    @Test
+    void usageIsSharedAmongTheCommitsOfItsSpanAlone() {
+        story.line(new Usage(us(1000), us(9000), Usage.Role.COORDINATORS, Usage.Counter.PROCESSOR_US, us(4000)));
+        story.line(new Usage(us(1000), us(9000), Usage.Role.COORDINATORS, Usage.Counter.ALLOCATED_BYTES, 600));
+
+        assertThat(story.report().summary())
+                .contains("0.50 cores; a firing: 2000000 us, - wake-ups, - read and write calls, 300 bytes allocated")
+                .doesNotContain("gateways");
+    }
+
+    @Test
+    void aSpanWithoutCommitsHasCoresAndNoCostOfAFiring() {
+        story.line(new Usage(us(8000), us(9000), Usage.Role.GATEWAYS, Usage.Counter.PROCESSOR_US, us(250)));
+        JsonNode gateways = story.report().json().at("/usage/gateways");
+
+        assertThat(gateways.get("cores").asDouble()).isEqualTo(0.25);
+        assertThat(gateways.get("processor_us_a_firing").isNull()).isTrue();
+    }
+
+    @Test
+    void theHistogramOfWaitsRoundsUpToThreeDigitsAndEndsWithTheUnserved() {
+        story.ppm(7000, 500);
+        story.purge(8100, story.ppm(8000, 1500, "purge")).appliesAt(FAN, 9491).commit();
+        JsonNode histogram = story.report().json().get("wait_ms_histogram");
+
+        assertThat(histogram)
+                .map(pair -> (pair.get(0).isNull() ? "never" : pair.get(0).asInt()) + " x" + pair.get(1))
+                .containsExactly("150 x1", "1500 x2", "never x1");
     }
 
     @Test

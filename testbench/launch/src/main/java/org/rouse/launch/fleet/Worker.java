@@ -1,10 +1,12 @@
 package org.rouse.launch.fleet;
 
+import com.sun.management.ThreadMXBean;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.gateway.Protocol;
 import org.rouse.launch.node.DeviceWatcher;
+import org.rouse.launch.proto.Allocated;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.Order;
 import org.rouse.launch.proto.Report;
@@ -102,7 +105,7 @@ public final class Worker {
 
     private Duty obey(Duty duty, Order order) {
         CompletableFuture<?> unused = CompletableFuture.completedFuture(order)
-                .thenCompose(duty::obey)
+                .thenCompose(order.hasCountAllocated() ? any -> allocated() : duty::obey)
                 .exceptionally(failure -> Report.newBuilder().setFailed(String.valueOf(failure.getMessage())))
                 .thenAccept(answer -> {
                     if (order.getId() != 0) {
@@ -112,6 +115,24 @@ public final class Worker {
                     }
                 });
         return duty;
+    }
+
+    private static CompletableFuture<Report.Builder> allocated() {
+        Report.Builder report = Report.newBuilder();
+        Allocated.Builder allocated =
+                report.getAllocatedBuilder().setPid(ProcessHandle.current().pid());
+        // A trimmed runtime may lack the module, and then even naming its interface would fail.
+        if (ModuleLayer.boot().findModule("jdk.management").isPresent()
+                && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads
+                && threads.isThreadAllocatedMemorySupported()) {
+            for (long thread : threads.getAllThreadIds()) {
+                long bytes = threads.getThreadAllocatedBytes(thread);
+                if (bytes >= 0) {
+                    allocated.putBytesByThread(thread, bytes);
+                }
+            }
+        }
+        return CompletableFuture.completedFuture(report);
     }
 
     private void start() {

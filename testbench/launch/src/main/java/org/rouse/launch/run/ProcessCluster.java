@@ -28,10 +28,16 @@ final class ProcessCluster implements Cluster {
     private final Fleet fleet;
     private final RouseClient client;
     private final Map<String, Shards.Shard> shards = new ConcurrentHashMap<>();
+    private final CompletableFuture<Long> zero = new CompletableFuture<>();
 
     ProcessCluster(Fleet fleet) throws IOException {
         this.fleet = fleet;
         client = fleet.client().withPatience(RequestSender.PATIENCE);
+    }
+
+    /** Completes with time 0 on the wall clock, a little ahead of it. */
+    CompletableFuture<Long> zeroWallUs() {
+        return zero;
     }
 
     /** Keeps {@link #leaderOf} fresh, since a fault cannot wait for the answer when its moment comes. */
@@ -53,6 +59,7 @@ final class ProcessCluster implements Cluster {
     @Override
     public void playStimuli(long zeroWallUs) {
         fleet.devices().forEach(slot -> slot.tell(Order.newBuilder().setPlayFromUs(zeroWallUs)));
+        zero.complete(zeroWallUs);
     }
 
     @Override

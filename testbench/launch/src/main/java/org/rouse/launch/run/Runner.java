@@ -25,6 +25,7 @@ import org.rouse.platform.Loop;
 import org.rouse.record.FileRecorder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
+import org.rouse.record.Usage;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
@@ -32,6 +33,7 @@ import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.Progress;
 import org.rouse.site.SiteDevice;
 import org.rouse.verification.Verifier;
+import org.rouse.verification.history.Times;
 
 /** Plays a scenario in real time on a fleet of processes, which write the parts of its record. */
 public final class Runner implements Fleet.Listener {
@@ -42,13 +44,15 @@ public final class Runner implements Fleet.Listener {
     private final Scenario scenario;
     private final Fleet fleet;
     private final Loop loop;
+    private final Loop meterLoop;
     private @Nullable Play play;
     private long quietUntilUs = Long.MIN_VALUE;
 
-    private Runner(Scenario scenario, Fleet fleet, Loop loop) {
+    private Runner(Scenario scenario, Fleet fleet, Threads threads) {
         this.scenario = scenario;
         this.fleet = fleet;
-        this.loop = loop;
+        loop = threads.loop("play");
+        meterLoop = threads.loop("meter");
     }
 
     /** Writes the record and its report to {@code out}. Nothing is running when it returns or throws. */
@@ -88,7 +92,7 @@ public final class Runner implements Fleet.Listener {
         try (Fleet fleet = new Fleet(scenario, out);
                 Recorder recorder = FileRecorder.open(out, "runner");
                 Threads threads = new Threads(loop -> new RunClock(loop, offsetUs))) {
-            Runner runner = new Runner(scenario, fleet, threads.loop("play"));
+            Runner runner = new Runner(scenario, fleet, threads);
             fleet.start(briefing, folder.logs(), runner, progress);
             RecordLine.Run run = runner.play(recorder, Play.Label.of("run", protocol), waits ? startUs : 0, progress);
             if (waits && run.zeroUs() - startUs > 1_000_000) {
@@ -122,6 +126,7 @@ public final class Runner implements Fleet.Listener {
     private RecordLine.Run play(Recorder recorder, Play.Label label, long earliestZeroUs, Consumer<String> progress)
             throws IOException, InterruptedException {
         ProcessCluster cluster = new ProcessCluster(fleet);
+        CompletableFuture<List<Usage>> usage = cluster.zeroWallUs().thenCompose(this::measureAfterWarmup);
         CompletableFuture<RecordLine.Run> played = CompletableFuture.completedFuture(earliestZeroUs)
                 .thenComposeAsync(
                         zeroUs -> {
@@ -132,7 +137,17 @@ public final class Runner implements Fleet.Listener {
                             return play.start(zeroUs);
                         },
                         loop::execute);
-        return fleet.await(played, scenario.settings().duration().plus(BEYOND_DURATION), "finish the scenario");
+        RecordLine.Run run =
+                fleet.await(played, scenario.settings().duration().plus(BEYOND_DURATION), "finish the scenario");
+        fleet.await(usage, BEYOND_DURATION, "tell what it used").forEach(recorder::write);
+        return run;
+    }
+
+    private CompletableFuture<List<Usage>> measureAfterWarmup(long zeroWallUs) {
+        return new UsageMeter(meterLoop, fleet)
+                .measure(
+                        zeroWallUs + Times.micros(scenario.settings().warmup()),
+                        zeroWallUs + Times.micros(scenario.settings().duration()));
     }
 
     private void show(Progress step, Consumer<String> progress) {

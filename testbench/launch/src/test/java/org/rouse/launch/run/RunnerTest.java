@@ -2,6 +2,7 @@ package org.rouse.launch.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.rouse.record.Outcome;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RunRecord;
+import org.rouse.record.Usage;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.report.Report;
@@ -57,6 +59,15 @@ class RunnerTest {
                 .containsExactlyInAnyOrder("pause", "isolate", "kill", "rollback", "jam", "kill", "wipe");
         assertThat(record.bags()).contains(new RecordLine.Bag("b1/calls", List.of(Tuple.point("count", Value.of(39)))));
         assertThat(record.answers()).extracting(ClientAnswer::outcome).contains(Outcome.COMMITTED, Outcome.REFUSED);
+        assertThat(record.extras(Usage.class))
+                .allMatch(line -> line.fromUs() >= 2_000_000 && line.toUs() >= 20_000_000)
+                .filteredOn(line -> line.amount() > 0)
+                .extracting(Usage::role, Usage::counter)
+                .contains(
+                        tuple(Usage.Role.COORDINATORS, Usage.Counter.PROCESSOR_US),
+                        tuple(Usage.Role.COORDINATORS, Usage.Counter.ALLOCATED_BYTES),
+                        tuple(Usage.Role.GATEWAYS, Usage.Counter.PROCESSOR_US),
+                        tuple(Usage.Role.GATEWAYS, Usage.Counter.ALLOCATED_BYTES));
         assertThat(ProcessHandle.current().descendants()).isEmpty();
         assertThat(fleetFolders(out)).isEmpty();
     }

@@ -28,7 +28,8 @@ final class DelayFigures {
     private DelayFigures() {}
 
     static void write(History history, ObjectNode json) {
-        Distribution halfApplied = new Distribution(history.commits().stream().flatMapToLong(DelayFigures::halfAppliedUs));
+        Distribution halfApplied =
+                new Distribution(history.commits().stream().flatMapToLong(DelayFigures::halfAppliedUs));
         halfApplied.writeTo(json.putObject("half_applied_ms"));
         halfApplied.writeHistogramTo(json.putArray("half_applied_ms_histogram"));
         new Distribution(history.devices().stream().flatMapToLong(device -> boundLocksUs(history, device)))

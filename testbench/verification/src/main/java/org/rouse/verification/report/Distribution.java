@@ -49,7 +49,8 @@ final class Distribution {
                     : BigDecimal.valueOf(us).round(BUCKET).longValue();
             counts.merge(bucketUs, 1L, Long::sum);
         }
-        counts.forEach((us, count) -> json.addArray().add(millisUnlessEndless(us)).add(count));
+        counts.forEach(
+                (us, count) -> json.addArray().add(millisUnlessEndless(us)).add(count));
     }
 
     private @Nullable BigDecimal millis(int perMille) {

@@ -41,6 +41,7 @@ public final class Report {
         WaitFigures.write(history, json);
         DelayFigures.write(history, json);
         Wear.write(history, json);
+        UsageFigures.write(history, json);
         ObjectNode checks = json.putObject("checks");
         findings.forEach(found -> checks.put(found.check().toString(), found.count()));
         ArrayNode list = json.putArray("violations");

@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.rouse.record.Usage;
 import org.rouse.verification.checks.Findings;
 
 /** The report for people. */
@@ -24,6 +25,7 @@ final class Summary {
         Summary summary = new Summary(json);
         summary.firings();
         summary.devices();
+        summary.usage();
         summary.verdict(findings);
         return summary.text.toString();
     }
@@ -84,6 +86,23 @@ final class Summary {
                     "p99 %s%s",
                     millis(lag),
                     lag.asDouble() > MOST_HARDWARE_LAG_MS ? ": the machine was too small for this run" : "");
+        }
+    }
+
+    private void usage() {
+        for (Usage.Role role : Usage.Role.values()) {
+            String name = UsageFigures.word(role);
+            String path = "/usage/" + name;
+            if (json.at(path).isObject()) {
+                row(
+                        name,
+                        "%s cores; a firing: %s us, %s wake-ups, %s read and write calls, %s bytes allocated",
+                        number(path + "/cores", 2),
+                        number(path + "/processor_us_a_firing", 0),
+                        number(path + "/wakeups_a_firing", 1),
+                        number(path + "/read_write_calls_a_firing", 1),
+                        number(path + "/allocated_bytes_a_firing", 0));
+            }
         }
     }
 
