@@ -146,7 +146,7 @@ class TheftTest(SmallSite):
 
     def await_standing(self, node, generation, revoked):
         expected = {"node": node, "generation": generation, "revoked": revoked}
-        until(expected, lambda: expected in self.rouse("certificate", "list")["certificates"])
+        until(expected, lambda: any(expected.items() <= row.items() for row in self.rouse("certificate", "list")["certificates"]))
 
     def test_a_stolen_gateway_is_shut_out_and_its_name_lives_on_with_new_secrets(self):
         self.put("h/vav", '("damper", 70)')
