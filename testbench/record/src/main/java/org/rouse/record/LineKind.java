@@ -15,7 +15,7 @@ enum LineKind {
     WAKE_CALLS(RecordLine.WakeCalls.class),
     COLD_START(RecordLine.ColdStart.class),
     TIMER_LAG(RecordLine.TimerLag.class),
-    USAGE(Usage.class),
+    USAGE(NodeUsage.class),
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),
     STALE_VOTE(RecordLine.StaleVote.class),

@@ -185,12 +185,12 @@ final class LineParser {
                 name(line, "name"));
     }
 
-    private static Usage usage(JsonNode line) {
-        return new Usage(
+    private static NodeUsage usage(JsonNode line) {
+        return new NodeUsage(
                 time(line, "from"),
                 time(line, "to"),
-                word(line, "role", Usage.Role.class),
-                word(line, "counter", Usage.Counter.class),
+                word(line, "role", NodeUsage.Role.class),
+                word(line, "counter", NodeUsage.Counter.class),
                 whole(line, "amount"));
     }
 

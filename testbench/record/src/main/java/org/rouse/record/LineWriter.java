@@ -65,7 +65,7 @@ public final class LineWriter implements Closeable {
             case WAKE_CALLS -> wakeCalls((RecordLine.WakeCalls) line);
             case COLD_START -> coldStart((RecordLine.ColdStart) line);
             case TIMER_LAG -> timerLag((RecordLine.TimerLag) line);
-            case USAGE -> usage((Usage) line);
+            case USAGE -> usage((NodeUsage) line);
             case DISAGREEMENT -> disagreement((RecordLine.Disagreement) line);
             case CLOCK -> clock((RecordLine.Clock) line);
             case RUN -> run((RecordLine.Run) line);
@@ -258,7 +258,7 @@ public final class LineWriter implements Closeable {
         json.writeNumberField("count", line.count());
     }
 
-    private void usage(Usage line) throws IOException {
+    private void usage(NodeUsage line) throws IOException {
         time("from", line.fromUs());
         time("to", line.toUs());
         word("role", line.role());

@@ -14,7 +14,7 @@ public sealed interface RecordLine
                 ClientAnswer,
                 Energy,
                 FaultLine,
-                Usage,
+                NodeUsage,
                 RecordLine.Run,
                 RecordLine.Clock,
                 RecordLine.Numbered,

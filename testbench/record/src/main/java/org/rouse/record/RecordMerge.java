@@ -84,7 +84,7 @@ public final class RecordMerge {
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
         others.stream().filter(RecordLine.ColdStart.class::isInstance).forEach(extras::add);
-        extras.addAll(sorted(Usage.class, Usage::fromUs));
+        extras.addAll(sorted(NodeUsage.class, NodeUsage::fromUs));
         timerLags.forEach((lateUs, count) -> extras.add(new RecordLine.TimerLag(lateUs, count)));
         return new RunRecord(
                 new RecordLine.Run(run.mode(), run.protocol(), run.seed(), 0, run.endUs() + shiftUs),
@@ -194,8 +194,8 @@ public final class RecordMerge {
         if (line instanceof RecordLine.WakeCalls calls) {
             return new RecordLine.WakeCalls(calls.atUs() + us, calls.cell(), calls.count());
         }
-        if (line instanceof Usage u) {
-            return new Usage(u.fromUs() + us, u.toUs() + us, u.role(), u.counter(), u.amount());
+        if (line instanceof NodeUsage u) {
+            return new NodeUsage(u.fromUs() + us, u.toUs() + us, u.role(), u.counter(), u.amount());
         }
         if (line instanceof Energy e) {
             return new Energy(

@@ -26,9 +26,9 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.DeviceLine.Event;
 import org.rouse.record.Energy;
 import org.rouse.record.FileRecorder;
+import org.rouse.record.NodeUsage;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
-import org.rouse.record.Usage;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.scenario.Settings;
 import org.rouse.tuples.Entry;
@@ -136,8 +136,10 @@ class ReportTest {
 
     @Test
     void usageIsSharedAmongTheCommitsOfItsSpanAlone() {
-        story.line(new Usage(us(1000), us(9000), Usage.Role.COORDINATORS, Usage.Counter.PROCESSOR_US, us(4000)));
-        story.line(new Usage(us(1000), us(9000), Usage.Role.COORDINATORS, Usage.Counter.ALLOCATED_BYTES, 600));
+        story.line(new NodeUsage(
+                us(1000), us(9000), NodeUsage.Role.COORDINATORS, NodeUsage.Counter.PROCESSOR_US, us(4000)));
+        story.line(
+                new NodeUsage(us(1000), us(9000), NodeUsage.Role.COORDINATORS, NodeUsage.Counter.ALLOCATED_BYTES, 600));
 
         assertThat(story.report().summary())
                 .contains("0.50 cores; a firing: 2000000 us, - wake-ups, - read and write calls, 300 bytes allocated")
@@ -146,7 +148,7 @@ class ReportTest {
 
     @Test
     void aSpanWithoutCommitsHasCoresAndNoCostOfAFiring() {
-        story.line(new Usage(us(8000), us(9000), Usage.Role.GATEWAYS, Usage.Counter.PROCESSOR_US, us(250)));
+        story.line(new NodeUsage(us(8000), us(9000), NodeUsage.Role.GATEWAYS, NodeUsage.Counter.PROCESSOR_US, us(250)));
         JsonNode gateways = story.report().json().at("/usage/gateways");
 
         assertThat(gateways.get("cores").asDouble()).isEqualTo(0.25);

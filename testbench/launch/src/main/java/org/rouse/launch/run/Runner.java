@@ -23,9 +23,9 @@ import org.rouse.launch.proto.RuleDecided;
 import org.rouse.node.Threads;
 import org.rouse.platform.Loop;
 import org.rouse.record.FileRecorder;
+import org.rouse.record.NodeUsage;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
-import org.rouse.record.Usage;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
@@ -126,7 +126,7 @@ public final class Runner implements Fleet.Listener {
     private RecordLine.Run play(Recorder recorder, Play.Label label, long earliestZeroUs, Consumer<String> progress)
             throws IOException, InterruptedException {
         ProcessCluster cluster = new ProcessCluster(fleet);
-        CompletableFuture<List<Usage>> usage = cluster.zeroWallUs().thenCompose(this::measureAfterWarmup);
+        CompletableFuture<List<NodeUsage>> usage = cluster.zeroWallUs().thenCompose(this::measureAfterWarmup);
         CompletableFuture<RecordLine.Run> played = CompletableFuture.completedFuture(earliestZeroUs)
                 .thenComposeAsync(
                         zeroUs -> {
@@ -143,7 +143,7 @@ public final class Runner implements Fleet.Listener {
         return run;
     }
 
-    private CompletableFuture<List<Usage>> measureAfterWarmup(long zeroWallUs) {
+    private CompletableFuture<List<NodeUsage>> measureAfterWarmup(long zeroWallUs) {
         return new UsageMeter(meterLoop, fleet)
                 .measure(
                         zeroWallUs + Times.micros(scenario.settings().warmup()),

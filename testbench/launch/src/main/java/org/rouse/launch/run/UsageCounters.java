@@ -10,7 +10,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.launch.proto.Allocated;
-import org.rouse.record.Usage.Counter;
+import org.rouse.record.NodeUsage.Counter;
 
 /**
  * Running totals of what some processes have used. The system forgets a thread's or a process's counts when it ends, so

@@ -11,7 +11,7 @@ import org.rouse.launch.fleet.Slot;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Order;
 import org.rouse.platform.Loop;
-import org.rouse.record.Usage;
+import org.rouse.record.NodeUsage;
 
 /**
  * Measures what a fleet's coordinators and gateways use between two times. It reads them once a second, so a process that
@@ -24,24 +24,24 @@ final class UsageMeter {
     private final Loop loop;
     private final List<Group> groups;
 
-    private record Group(Usage.Role role, List<Slot> slots, UsageCounters counters) {
-        Group(Usage.Role role, List<Slot> slots) {
+    private record Group(NodeUsage.Role role, List<Slot> slots, UsageCounters counters) {
+        Group(NodeUsage.Role role, List<Slot> slots) {
             this(role, slots, new UsageCounters(Path.of("/proc")));
         }
     }
 
     /** {@code totals} is in the order of the groups. */
-    private record Reading(long wallUs, List<Map<Usage.Counter, Long>> totals) {}
+    private record Reading(long wallUs, List<Map<NodeUsage.Counter, Long>> totals) {}
 
     UsageMeter(Loop loop, Fleet fleet) {
         this.loop = loop;
         groups = List.of(
-                new Group(Usage.Role.COORDINATORS, fleet.coordinators()),
-                new Group(Usage.Role.GATEWAYS, fleet.slots(Job::hasGateways)));
+                new Group(NodeUsage.Role.COORDINATORS, fleet.coordinators()),
+                new Group(NodeUsage.Role.GATEWAYS, fleet.slots(Job::hasGateways)));
     }
 
     /** Begins the readings at once, so that a process that is paused when the span begins has an earlier one. */
-    CompletableFuture<List<Usage>> measure(long fromWallUs, long toWallUs) {
+    CompletableFuture<List<NodeUsage>> measure(long fromWallUs, long toWallUs) {
         if (fromWallUs >= toWallUs) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -82,14 +82,14 @@ final class UsageMeter {
                         groups.stream().map(group -> group.counters().totals()).toList()));
     }
 
-    private List<Usage> between(Reading first, Reading last) {
-        List<Usage> lines = new ArrayList<>();
+    private List<NodeUsage> between(Reading first, Reading last) {
+        List<NodeUsage> lines = new ArrayList<>();
         for (int i = 0; i < groups.size(); i++) {
-            Usage.Role role = groups.get(i).role();
-            Map<Usage.Counter, Long> after = last.totals().get(i);
+            NodeUsage.Role role = groups.get(i).role();
+            Map<NodeUsage.Counter, Long> after = last.totals().get(i);
             first.totals()
                     .get(i)
-                    .forEach((counter, before) -> lines.add(new Usage(
+                    .forEach((counter, before) -> lines.add(new NodeUsage(
                             first.wallUs(),
                             last.wallUs(),
                             role,

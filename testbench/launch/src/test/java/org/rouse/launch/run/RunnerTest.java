@@ -20,11 +20,11 @@ import org.rouse.launch.TwoCoreScenario;
 import org.rouse.launch.fleet.RunFailure;
 import org.rouse.record.ClientAnswer;
 import org.rouse.record.FaultLine;
+import org.rouse.record.NodeUsage;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RunRecord;
-import org.rouse.record.Usage;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.report.Report;
@@ -59,15 +59,15 @@ class RunnerTest {
                 .containsExactlyInAnyOrder("pause", "isolate", "kill", "rollback", "jam", "kill", "wipe");
         assertThat(record.bags()).contains(new RecordLine.Bag("b1/calls", List.of(Tuple.point("count", Value.of(39)))));
         assertThat(record.answers()).extracting(ClientAnswer::outcome).contains(Outcome.COMMITTED, Outcome.REFUSED);
-        assertThat(record.extras(Usage.class))
+        assertThat(record.extras(NodeUsage.class))
                 .allMatch(line -> line.fromUs() >= 2_000_000 && line.toUs() >= 20_000_000)
                 .filteredOn(line -> line.amount() > 0)
-                .extracting(Usage::role, Usage::counter)
+                .extracting(NodeUsage::role, NodeUsage::counter)
                 .contains(
-                        tuple(Usage.Role.COORDINATORS, Usage.Counter.PROCESSOR_US),
-                        tuple(Usage.Role.COORDINATORS, Usage.Counter.ALLOCATED_BYTES),
-                        tuple(Usage.Role.GATEWAYS, Usage.Counter.PROCESSOR_US),
-                        tuple(Usage.Role.GATEWAYS, Usage.Counter.ALLOCATED_BYTES));
+                        tuple(NodeUsage.Role.COORDINATORS, NodeUsage.Counter.PROCESSOR_US),
+                        tuple(NodeUsage.Role.COORDINATORS, NodeUsage.Counter.ALLOCATED_BYTES),
+                        tuple(NodeUsage.Role.GATEWAYS, NodeUsage.Counter.PROCESSOR_US),
+                        tuple(NodeUsage.Role.GATEWAYS, NodeUsage.Counter.ALLOCATED_BYTES));
         assertThat(ProcessHandle.current().descendants()).isEmpty();
         assertThat(fleetFolders(out)).isEmpty();
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.launch.proto.Allocated;
-import org.rouse.record.Usage.Counter;
+import org.rouse.record.NodeUsage.Counter;
 
 class UsageCountersTest {
     // Above any id that a system gives out, so no real process adds its processor time.

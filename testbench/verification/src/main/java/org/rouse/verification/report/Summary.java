@@ -5,7 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
-import org.rouse.record.Usage;
+import org.rouse.record.NodeUsage;
 import org.rouse.verification.checks.Findings;
 
 /** The report for people. */
@@ -90,7 +90,7 @@ final class Summary {
     }
 
     private void usage() {
-        for (Usage.Role role : Usage.Role.values()) {
+        for (NodeUsage.Role role : NodeUsage.Role.values()) {
             String name = UsageFigures.word(role);
             String path = "/usage/" + name;
             if (json.at(path).isObject()) {

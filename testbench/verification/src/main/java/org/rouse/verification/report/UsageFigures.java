@@ -6,7 +6,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Usage;
+import org.rouse.record.NodeUsage;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 
@@ -15,7 +15,7 @@ final class UsageFigures {
     private UsageFigures() {}
 
     static void write(History history, ObjectNode report) {
-        List<Usage> lines = history.record().extras(Usage.class);
+        List<NodeUsage> lines = history.record().extras(NodeUsage.class);
         if (lines.isEmpty()) {
             report.putNull("usage");
             return;
@@ -29,9 +29,9 @@ final class UsageFigures {
                 .put("from_ms", Times.millis(fromUs))
                 .put("to_ms", Times.millis(toUs))
                 .put("firings", firings);
-        for (Usage line : lines) {
+        for (NodeUsage line : lines) {
             ObjectNode role = json.withObjectProperty(word(line.role()));
-            if (line.counter() == Usage.Counter.PROCESSOR_US) {
+            if (line.counter() == NodeUsage.Counter.PROCESSOR_US) {
                 role.put("cores", ratio(line.amount(), toUs - fromUs));
             }
             role.put(word(line.counter()) + "_a_firing", ratio(line.amount(), firings));

@@ -4,7 +4,7 @@ package org.rouse.record;
  * How much one counter rose between two times, over all the processes of one role. Only a run on real processes has these
  * lines, and only for the counters that its system keeps.
  */
-public record Usage(long fromUs, long toUs, Role role, Counter counter, long amount) implements RecordLine {
+public record NodeUsage(long fromUs, long toUs, Role role, Counter counter, long amount) implements RecordLine {
     public enum Role {
         COORDINATORS,
         GATEWAYS
