@@ -64,6 +64,20 @@ class DisabledThroughEditsTest {
         assertThat(site.alarms("b1", "disabled")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"purge", "purge:b1/a"})
+    void theOrderFollowsARuleWhoseNameAloneIsChanged(String order) {
+        disable(order, 3_600_000);
+        site.commit("put b1/a/fan (\"speed\", 0)");
+        site.apply(LAB, RULES.replace("rule purge", "rule flush"), Map.of());
+        site.pass(40);
+        assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 0)");
+        assertThat(disabledRules()).contains("flush:b1/a");
+
+        disable("flush", 0);
+        assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 80)");
+    }
+
     @Test
     void aTemplatesOrderCoversItsFirstRuleInAnotherBuilding() {
         disable("purge", 3_600_000);

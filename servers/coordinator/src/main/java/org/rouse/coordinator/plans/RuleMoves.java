@@ -23,7 +23,7 @@ import org.rouse.shard.state.Notes;
 
 /**
  * The rules that a change of the site takes out of reach of an order that disables them. An order is kept by name in the shard
- * that ran the rule, so it misses a rule that gets another home, one whose zone is renamed, and a template's first in a building.
+ * that ran the rule, so it misses a rule that gets another home, one that is renamed or whose zone is, and a template's first in a building.
  */
 public final class RuleMoves {
     /** A rule by name, and the building that runs it. */
@@ -73,6 +73,7 @@ public final class RuleMoves {
                 }
             }
         });
+        followNewNames(before, plans.values());
         Set<Placed> inheriting = heirs.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         homesAfter.forEach((rule, home) -> {
             Placed placed = new Placed(rule, home);
@@ -88,7 +89,23 @@ public final class RuleMoves {
         });
     }
 
-    /** Whether a rule gets another name or home. */
+    /** A rule that goes is carried on by a new one that differs only in its name, or in its template's. */
+    private void followNewNames(Collection<BuildingPlan> before, Collection<BuildingPlan> after) {
+        Map<String, List<String>> added = byZoneAndLines(after, homesBefore.keySet());
+        byZoneAndLines(before, homesAfter.keySet())
+                .forEach((lines, rules) -> rules.forEach(
+                        rule -> added.getOrDefault(lines, List.of()).forEach(heir -> inherit(rule, heir))));
+    }
+
+    private static Map<String, List<String>> byZoneAndLines(Collection<BuildingPlan> plans, Set<String> leftOut) {
+        return plans.stream()
+                .flatMap(plan -> plan.getRulesList().stream())
+                .filter(text -> !leftOut.contains(name(text)))
+                .collect(Collectors.groupingBy(
+                        text -> zone(name(text)) + text.substring(text.indexOf('\n')),
+                        TreeMap::new,
+                        Collectors.mapping(RuleMoves::name, Collectors.toList())));
+    }
 
     /** Where there may be an order that matters. */
     public NavigableSet<String> buildings() {
@@ -120,6 +137,13 @@ public final class RuleMoves {
         arrivals.getOrDefault(order, List.of()).stream()
                 .filter(rule -> !rule.home.equals(building) && !rules.contains(rule))
                 .forEach(rules::add);
+        heirs.forEach((rule, itsHeirs) -> {
+            if (rule.home.equals(building) && template(rule.rule).equals(order)) {
+                itsHeirs.stream()
+                        .filter(heir -> !template(heir.rule).equals(order) && !rules.contains(heir))
+                        .forEach(rules::add);
+            }
+        });
         return rules;
     }
 
@@ -209,7 +233,11 @@ public final class RuleMoves {
 
     private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
         plan.getRulesList()
-                .forEach(text -> homes.put(text.substring("rule ".length(), text.indexOf('\n')), plan.getBuilding()));
+                .forEach(text -> homes.put(name(text), plan.getBuilding()));
+    }
+
+    private static String name(String text) {
+        return text.substring("rule ".length(), text.indexOf('\n'));
     }
 
     private static String parent(String name) {
