@@ -1,6 +1,7 @@
 package org.rouse.client;
 
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Objects;
 
@@ -9,6 +10,16 @@ public final class Urls {
     private static final int HIGHEST_PORT = 65_535;
 
     private Urls() {}
+
+    /** As {@link URI#create}, whose message would repeat the text. */
+    public static URI parse(String text) {
+        try {
+            return new URI(text);
+        } catch (URISyntaxException malformed) {
+            throw new IllegalArgumentException("a URL cannot be read. Write its scheme first, as in https://HOST:7400,"
+                    + " and no space, user or password");
+        }
+    }
 
     /** A coordinator's API. A path is that of a proxy in front of it. */
     public static void checkCoordinator(URI url) {

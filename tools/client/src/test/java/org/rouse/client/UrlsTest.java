@@ -20,11 +20,13 @@ class UrlsTest {
         "https://host:7400/#secret, ? or #",
         "https://host:74000, host and its port",
         "https://host:port, host and its port",
+        "https://ann:secret word@host, cannot be read",
+        "10.0.0.1:7400, scheme first",
         "host:7400, does not begin with http://",
         "ftp://host, does not begin with http://"
     })
-    void aUrlWithAPartThatCannotBeUsedIsRefusedForThatReason(URI url, String reason) {
-        assertThatThrownBy(() -> new Server(url, "token", null))
+    void aUrlWithAPartThatCannotBeUsedIsRefusedForThatReason(String url, String reason) {
+        assertThatThrownBy(() -> new Server(Urls.parse(url), "token", null))
                 .hasMessageContaining(reason)
                 .hasMessageNotContaining("secret");
     }

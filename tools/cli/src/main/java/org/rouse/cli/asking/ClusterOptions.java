@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.api.ApiServer;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.client.RouseClient;
+import org.rouse.client.Urls;
 import org.rouse.network.Credentials;
 import picocli.CommandLine.Option;
 
@@ -68,7 +69,7 @@ public final class ClusterOptions {
         }
         return Arrays.stream(text.split("[,\\s]+"))
                 .filter(server -> !server.isEmpty())
-                .map(URI::create)
+                .map(Urls::parse)
                 .toList();
     }
 

@@ -1,11 +1,11 @@
 package org.rouse.cli.nodes;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rouse.client.Urls;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class MqttCommand implements Callable<Integer> {
     @Parameters(paramLabel = "BROKER", description = "mqtts://HOST[:PORT], or mqtt:// for one on this machine.")
-    private URI broker;
+    private String broker;
 
     // Lets programs that speak only MQTT send transactions. The gain was not measured. It is off because whoever may
     // publish on that topic then acts with the bridge's token. Turn it on once the broker limits the topic and the
@@ -54,7 +54,7 @@ public final class MqttCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        BrokerSettings settings = new BrokerSettings(broker, authority, user, passwordFile, prefix);
+        BrokerSettings settings = new BrokerSettings(Urls.parse(broker), authority, user, passwordFile, prefix);
         new Bridge(
                         cluster.client(),
                         settings,
