@@ -16,13 +16,25 @@
 
 A renamed rule is known by its bags. At first any `safety` rule with those bags passed for it, which let the rule that ends a smoke hold stand in for the one that makes it. Now it takes a new name, and each serves once. A changed threshold or command is taken as meant: nothing can tell it from a mistake.
 
-**The flag.** One `--force` would also pass the harm that its author has not seen. So the flags name the rule or the bag, and `--abandon-holds` implies neither. They travel in the request and not in the log, so they need no cluster version.
-While the catalog's leader still runs 0.3.0 nothing is refused.
+**The flag.** One `--force` would also pass the harm that its author has not seen. So the flags name the rule or the bag, and `--abandon-holds` implies neither. A catalog's leader of 0.3.0 refuses nothing, so below cluster version 4 the command judges the edit itself, as `plan` does (`HarmScreen`), and applies it on the version that it judged.
+A node of 0.3.0 rejects the flags' fields, so the client then sends the request without them.
 
 **What counts as a loss.** Tuples that the old site's `holds` or `initial` gives are none, since a rollback brings them back; otherwise undoing a new bag would need a flag. Readings are sampled again, and events that expire were never kept for long.
 
-**The gap.** A commit can fill a bag between the look and the change. Closing the bag at the look would need a logged notice, and would block its writers for minutes if the catalog's leader died. Keeping the tuples of removed bags would
-need a second store through snapshots and backups. Neither was built. The bags are looked at last, and the shard raises `discarded`, with the count and the oldest tuple, whenever it does lose any.
+**The gap.** A commit can fill a bag between the look and the change. At first the shard only raised `discarded`, which still lost a confirmed commit under the defaults.
+
+| option | verdict |
+|---|---|
+| Close the bag at the look | It needs a logged notice, blocks writers for minutes if the catalog's leader dies, and cannot stop a device's events. |
+| The shard refuses the plan | The catalog has logged it by then. One building would run an older site than the rest, perhaps without a new `safety` rule. |
+| Ask for the flag even for an empty bag | The racing commit is lost all the same, with a consent that meant "it is empty". It is used only below cluster version 4, where nothing else can be logged. |
+| A second store for such tuples | New code in snapshots, reads and takes. |
+| **The shard adds a store bag to the plan that it logs** | Chosen (`KeptBags`). Snapshots, `rd` and `get` work on it as they are. A store bag stays under its name, so nothing is copied and a rollback finds it full. |
+
+The catalog logs with each plan the bags that its author agreed to drop, and not those to keep. So a shard that skips a version errs towards keeping. What is left: a restore passes over a kept bag, as over any that the site lacks.
+
+**Renaming a disabled rule.** Trying these edits on real processes showed that `rule leak` renamed to `rule gasleak` fired at once though it was disabled. `RuleMoves` now takes a new rule with the same zone and lines for the heir of one that goes.
+A rule that changes both its name and its lines is a new one, and `plan` lists it if it would fire.
 
 **`holds`.** Putting the difference into the bag suits a list of holidays. But changing `("hours", 0)` to `("hours", 100)` would put a second counter beside the one at 57, and sites rely on `holds` being put once.
 So the edit still changes nothing, and the answer to `apply` says so.

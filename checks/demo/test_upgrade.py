@@ -148,6 +148,24 @@ class UpgradeTest(ClusterCase):
         self.assert_each_admitted_once(visitors, "from 0.3.0")
 
     @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
+    def test_the_command_refuses_a_harmful_edit_that_a_catalog_of_the_third_release_would_take(self):
+        self.launcher = THIRD_RELEASE
+        self.write_site({**SITE, "rules/door.rules": SITE["rules/door.rules"].replace("rule admit", "rule admit; priority safety")})
+        self.issue(1)
+        self.start_coordinators()
+        self.rouse("apply", "site")
+        self.rouse("put", "b1/admitted", "(7)")
+
+        self.launcher = ROUSE
+        self.write_site({"rules/door.rules": "bag b1/other"})
+        refused = self.run_rouse("apply", "site")
+        self.assertEqual(refused.returncode, 2)
+        self.assertRegex(refused.stderr, "admit would be disarmed.*\n.*b1/admitted would lose 1 tuple")
+        self.assertEqual(self.tuples("b1/admitted"), [[7]])
+        self.assertEqual(self.rouse("apply", "site", "--disarm", "admit", "--drop-tuples", "b1/admitted")["version"], 2)
+        self.assertIn("b1/other would lose any tuple that is put just before", self.run_rouse("rollback").stderr)
+
+    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
     def test_firmware_of_the_third_release_is_served_and_its_flash_opens_on_the_new(self):
         def hold_both(level):
             lines = "; ".join(f'hold {lamp} ("level", {level}) for 10m' for lamp in ("b1/lamp", "b2/lamp"))

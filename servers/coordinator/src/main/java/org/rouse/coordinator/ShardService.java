@@ -1,8 +1,10 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.SharedHistory;
@@ -127,11 +129,13 @@ final class ShardService implements ReplicatedService {
         }
         background.execute(() -> {
             BuildingPlan plan = Packing.plan(stored);
+            Predicate<String> droppable =
+                    stored.hasDroppable() ? Set.copyOf(stored.getDroppable().getBagsList())::contains : bag -> true;
             loop.execute(() -> {
                 if (shard.isLeading() && inANewEpoch) {
-                    shard.installInANewEpoch(plan);
+                    shard.installInANewEpoch(plan, droppable);
                 } else if (shard.isLeading()) {
-                    shard.install(plan);
+                    shard.install(plan, droppable);
                 }
                 awaitVersion(plan.getVersion(), MOST_POLLS, result);
             });

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -90,22 +91,27 @@ public final class Shard implements Replica.Machine {
         return leadingTerm != 0 && runner.isServing();
     }
 
-    /** Does nothing unless this replica leads and the plan is newer than its own. */
+    /** Does nothing unless this replica leads and the plan is newer than its own. Any bag may lose its tuples. */
     public void install(BuildingPlan plan) {
-        runner.tell(leader -> leader.install(plan));
+        install(plan, bag -> true);
+    }
+
+    /** The same, but the tuples of a bag that is not {@code droppable} are kept. */
+    public void install(BuildingPlan plan, Predicate<String> droppable) {
+        runner.tell(leader -> leader.install(plan, droppable));
     }
 
     /** As {@link #install}, but a shard that has had no site first moves past any id that a lost shard of its name gave out. */
-    public void installInANewEpoch(BuildingPlan plan) {
+    public void installInANewEpoch(BuildingPlan plan, Predicate<String> droppable) {
         runner.tell(leader -> {
             ShardState state = leader.tenure().state();
             if (state.plan().source().getVersion() > 0 || state.epoch().number() > 0) {
-                leader.install(plan);
+                leader.install(plan, droppable);
                 return;
             }
             Overhaul order = Overhaul.firstEpoch(answer -> {
                 if (answer.hasMended()) {
-                    install(plan);
+                    install(plan, droppable);
                 }
             });
             overhaul(leader, ShardRequest.getDefaultInstance(), order);

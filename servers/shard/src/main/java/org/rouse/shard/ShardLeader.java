@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
@@ -223,11 +224,11 @@ final class ShardLeader {
         tenure.agenda().run(tenure.log()::committed);
     }
 
-    void install(BuildingPlan plan) {
+    void install(BuildingPlan plan, Predicate<String> droppable) {
         Culprit.Input site = Culprit.site(plan.getVersion());
         tenure.agenda().run(() -> tenure.agenda().actFor(() -> site, () -> {
             if (!tenure.quarantine().holds(site)) {
-                changeover.install(plan);
+                changeover.install(plan, droppable);
             }
         }));
     }

@@ -1,11 +1,13 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +15,9 @@ import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
 import org.rouse.tuples.Value;
@@ -172,6 +177,60 @@ class HarmfulEditTest {
                 .contains(bag + " has lost 1 tuple, " + tuple));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "bag b1/notes|''|put b1/notes (7)|b1/notes|(7)",
+                "b1/desk,token.*\\n|''|put b1/desk (\"token\", 2)|b1/kept-3-1|(\"token\", 2)",
+                "b1/desk,.*\\n|''|put b1/desk (\"token\", 2)|b1/kept-3-1|(\"token\", 2)"
+            })
+    void aTupleThatIsCommittedAfterItsBagWasLookedAtIsKeptUntilItIsTaken(
+            String was, String is, String put, String keptIn, String tuple) {
+        SiteFiles edit = files(was, is);
+        commitBehindTheLook(edit, put);
+
+        assertThat(site.alarms("b1", "discarded")).isEmpty();
+        assertThat(site.alarms("b1", "kept")).singleElement().satisfies(alarm -> assertThat(alarm.getText())
+                .contains(tuple, "the bag " + keptIn));
+        String leader = requireNonNull(site.campus.leaderOf("b1"));
+        site.campus.fault(Target.COORDINATOR, leader, Action.KILL, true);
+        site.pass(5);
+        site.campus.fault(Target.COORDINATOR, leader, Action.KILL, false);
+        site.pass(20);
+        apply(replaced(edit, "\"speed\", 0", "\"speed\", 1"), new Consent(false, List.of(), List.of("*")));
+        assertThat(site.tuples(keptIn)).containsExactly(tuple);
+
+        site.commit("get " + keptIn + " " + tuple);
+        apply(edit, Consent.NONE);
+        assertThat(site.ask(
+                                "b1",
+                                ShardRequest.newBuilder()
+                                        .setRead(ReadBag.newBuilder().setBag(keptIn)))
+                        .hasNotFound())
+                .isTrue();
+    }
+
+    @Test
+    void aBagThatWasKeptHasItsTuplesWhenTheSiteHasItAgain() {
+        commitBehindTheLook(files("bag b1/hours.*", ""), "put b1/hours (\"fan\", 3)");
+
+        apply(files("", ""), Consent.NONE);
+
+        assertThat(site.tuples("b1/hours")).containsExactly("(\"pump\", 0)", "(\"fan\", 3)");
+    }
+
+    /** The edit also removes a bag of b2, whose answer is held up, so the commit comes after the look at b1 and before the change. */
+    private void commitBehindTheLook(SiteFiles edit, String lines) {
+        apply(files("bag b1/notes", "bag b1/notes\nbag b2/spare"), Consent.NONE);
+        site.campus.network().meddle((from, mailbox) -> List.of(mailbox.equals("returns/b2") ? 2_000_000L : 0L));
+        CompletableFuture<InstalledSite> applied = site.apply(edit, false);
+        site.passMs(200);
+        site.commit(lines);
+        site.campus.network().meddle(SimulatedNetwork.Meddler.NONE);
+        site.await(applied);
+    }
+
     @Test
     void goingBackToAnEarlierVersionIsJudgedAsAnyEditIs() {
         apply(files("bag b1/notes", "bag b1/notes\nbag b1/log"), Consent.NONE);
@@ -207,6 +266,12 @@ class HarmfulEditTest {
 
     private static SiteFiles files(String was, String is) {
         return edited(EditedCampus.files(POINTS, RULES, Map.of()), was, is);
+    }
+
+    private static SiteFiles replaced(SiteFiles site, String was, String is) {
+        Map<String, String> files = new TreeMap<>(site.files());
+        files.replaceAll((file, text) -> text.replace(was, is));
+        return SiteFiles.of(files);
     }
 
     /** With the columns that these tests need, and then with a regular expression replaced in every file. */

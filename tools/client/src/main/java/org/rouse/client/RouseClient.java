@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,13 +160,23 @@ public final class RouseClient {
     private AppliedSite apply(String field, Object files, String why, long base, Waivers waivers) {
         Map<String, Object> site =
                 new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", waivers.abandonsHolds()));
-        // Release 0.3.0 rejects a field that it does not know.
-        site.putAll(Map.of("disarm", waivers.disarm(), "drop_tuples", waivers.dropTuples()));
+        Map<String, List<String>> named = Map.of("disarm", waivers.disarm(), "drop_tuples", waivers.dropTuples());
+        site.putAll(named);
         site.values().removeIf(List.of()::equals);
         if (base != 0) {
             site.put("base", base);
         }
-        return call("PUT", "/v1/site", site, APPLY_TRY, CATALOG_TRY, AppliedSite.class);
+        Supplier<AppliedSite> put = () -> call("PUT", "/v1/site", site, APPLY_TRY, CATALOG_TRY, AppliedSite.class);
+        try {
+            return put.get();
+        } catch (RejectedException rejected) {
+            // Release 0.3.0 rejects a field that it does not know. A request without them waives less, never more.
+            if (String.valueOf(rejected.getMessage()).contains("means nothing here")
+                    && site.keySet().removeAll(named.keySet())) {
+                return put.get();
+            }
+            throw rejected;
+        }
     }
 
     /** The versions of the site that are kept, oldest first. */

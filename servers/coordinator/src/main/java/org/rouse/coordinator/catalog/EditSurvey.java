@@ -31,7 +31,7 @@ import org.rouse.rules.Names;
 /**
  * Asks the shards, one after another, whether a change of the site is safe: that they have the version before it, and that it would
  * cut off no pending part, strand no hold, disarm no safety rule and lose no tuple, but for those that its author has accepted. A rule may
- * still commit between their answers and the change, and its shard then raises the alarm {@code dropped}, {@code orphan} or {@code discarded}.
+ * still commit between their answers and the change, and its shard then raises the alarm {@code dropped}, {@code orphan} or {@code kept}.
  */
 final class EditSurvey {
     private static final int DEVICES_A_PAGE = 1_000;
@@ -58,13 +58,14 @@ final class EditSurvey {
             Loop loop,
             List<PlanChange> changes,
             Consent consent,
+            TupleLosses losses,
             Runnable clear,
             Consumer<Result> refusal) {
         this.host = host;
         this.loop = loop;
         strandings = new Strandings(consent.abandonsHolds() ? List.of() : changes);
         disarming = new Disarming(changes, consent);
-        losses = new TupleLosses(changes, consent);
+        this.losses = losses;
         this.clear = clear;
         this.refusal = refusal;
         strandings

@@ -22,6 +22,7 @@ import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.Refit;
 import org.rouse.coordinator.plans.RuleMoves;
+import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CellEntry;
@@ -129,6 +130,7 @@ final class SiteEditor {
             Runnable next = compile(
                     edit,
                     plans,
+                    ClusterVersions.of(directory),
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
                             : compiled(
@@ -144,7 +146,7 @@ final class SiteEditor {
     }
 
     // This runs in the background, and gives back what is to be done on the loop.
-    private Runnable compile(Edit edit, List<StoredPlan> plans, Supplier<Draft> work) {
+    private Runnable compile(Edit edit, List<StoredPlan> plans, int clusterVersion, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
             RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
@@ -152,7 +154,9 @@ final class SiteEditor {
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
-            Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft));
+            List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
+            TupleLosses losses = new TupleLosses(changes, edit.consent, clusterVersion);
+            Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses));
             RenameNotice notice = RenameNotice.newBuilder()
                     .setEdit(edit.id)
                     .setVersion(draft.version)
@@ -166,10 +170,9 @@ final class SiteEditor {
                     logging.run();
                 }
             };
-            List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
             draft.summary.addAllWarnings(
                     IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
-            Runnable surveying = new EditSurvey(host, loop, changes, edit.consent, carrying, refusal)::askNext;
+            Runnable surveying = new EditSurvey(host, loop, changes, edit.consent, losses, carrying, refusal)::askNext;
             return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
@@ -252,7 +255,7 @@ final class SiteEditor {
         }
     }
 
-    private void log(Edit edit, Draft draft) {
+    private void log(Edit edit, Draft draft, TupleLosses losses) {
         if (stopped) {
             return;
         }
@@ -284,7 +287,9 @@ final class SiteEditor {
                         .clearAbandonHolds()
                         .setVersion(version)
                         .setAtUs(loop.wallUs()))
-                .addAllPlans(compiled.changedPlans())
+                .addAllPlans(compiled.changedPlans().stream()
+                        .map(losses::withConsent)
+                        .toList())
                 .addAllCells(compiled.book())
                 .build();
         boolean replaces = version == 1 && change.getSite().getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER);

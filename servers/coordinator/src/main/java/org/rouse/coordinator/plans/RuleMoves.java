@@ -232,8 +232,7 @@ public final class RuleMoves {
     }
 
     private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
-        plan.getRulesList()
-                .forEach(text -> homes.put(name(text), plan.getBuilding()));
+        plan.getRulesList().forEach(text -> homes.put(name(text), plan.getBuilding()));
     }
 
     private static String name(String text) {

@@ -1,12 +1,15 @@
 package org.rouse.coordinator.plans;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.shard.editing.Discard;
+import org.rouse.shard.editing.KeptBags;
 import org.rouse.tuples.Tuple;
 
 /** The tuples that a change of the site would lose, and that its author has not agreed to. */
@@ -15,12 +18,31 @@ public final class TupleLosses {
     public static final int MOST_READ = 10_000;
 
     private final Map<String, Discard> discards = new TreeMap<>();
+    private final Map<String, StoredPlan.Droppable.Builder> agreed = new HashMap<>();
+    private final boolean shardsKeep;
 
-    public TupleLosses(List<PlanChange> changes, Consent consent) {
-        changes.stream()
-                .flatMap(change -> Discard.allOf(change.before(), change.after(), change.succession()).stream())
-                .filter(discard -> !consent.mayDropTuplesOf(discard.bag()))
-                .forEach(discard -> discards.put(discard.bag(), discard));
+    public TupleLosses(List<PlanChange> changes, Consent consent, int clusterVersion) {
+        shardsKeep = clusterVersion >= KeptBags.VERSION;
+        for (PlanChange change : changes) {
+            StoredPlan.Droppable.Builder droppable = StoredPlan.Droppable.newBuilder();
+            agreed.put(change.after().getBuilding(), droppable);
+            for (Discard discard : Discard.allOf(change.before(), change.after(), change.succession())) {
+                if (consent.mayDropTuplesOf(discard.bag())) {
+                    droppable.addBags(discard.bag());
+                } else {
+                    discards.put(discard.bag(), discard);
+                }
+            }
+        }
+    }
+
+    /** One of the changed plans, with what its shard may drop. The shard keeps whatever else it finds. */
+    public StoredPlan withConsent(StoredPlan plan) {
+        return shardsKeep
+                ? plan.toBuilder()
+                        .setDroppable(Objects.requireNonNull(agreed.get(plan.getBuilding())))
+                        .build()
+                : plan;
     }
 
     /** Those that have to be read. */
@@ -40,9 +62,14 @@ public final class TupleLosses {
         List<Tuple> lost = discard.lostOf(tuples);
         long unread = discard.isWhole() ? size - tuples.size() : 0;
         return lost.isEmpty() && unread == 0
-                ? List.of()
+                ? shardsKeep ? List.of() : List.of(unguarded(bag))
                 : List.of(discard.describe("would lose", lost, lost.size() + unread)
                         + "; a rollback would not bring them back. Move or take them first, or give --drop-tuples "
                         + bag);
+    }
+
+    private static String unguarded(String bag) {
+        return bag + " would lose any tuple that is put just before the change, until every coordinator is upgraded;"
+                + " finish the upgrade first, or give --drop-tuples " + bag;
     }
 }

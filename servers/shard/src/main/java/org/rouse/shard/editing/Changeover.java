@@ -1,15 +1,14 @@
 package org.rouse.shard.editing;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
-import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.StoreBagSpec;
@@ -23,8 +22,6 @@ import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Succession;
-import org.rouse.tuples.Entry;
-import org.rouse.tuples.Tuple;
 
 /**
  * Logs a new plan once nothing is under way on the bags whose meaning it changes. A commit that was promised under the old plan
@@ -53,11 +50,7 @@ public final class Changeover {
 
     /** {@code leaving} and {@code bags} have the names of the plan in force. */
     private record Wanted(
-            BuildingPlan plan,
-            Set<String> bags,
-            List<String> leaving,
-            Map<String, String> renames,
-            List<Discard> discards) {}
+            BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames, KeptBags kept) {}
 
     public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
         this.release = release;
@@ -67,7 +60,7 @@ public final class Changeover {
     }
 
     /** Does nothing unless the plan is newer than any that it has been given. */
-    public void install(BuildingPlan plan) {
+    public void install(BuildingPlan plan, Predicate<String> droppable) {
         Plan old = tenure.plan();
         if (plan.getVersion() <= (wanted == null ? old.source() : wanted.plan).getVersion()) {
             return;
@@ -80,7 +73,7 @@ public final class Changeover {
                         .filter(name -> succession.heirOf(name) == null)
                         .toList(),
                 succession.renames(),
-                Discard.allOf(old.source(), plan, succession));
+                new KeptBags(old.source(), plan, succession, droppable));
         participant.sweeps().reopen();
         closedSinceUs = OPEN;
         patienceUs = FIRST_PATIENCE_US;
@@ -117,7 +110,8 @@ public final class Changeover {
 
     /** The catalog may have heard of a new cluster version before this leader. */
     private boolean canLog(Wanted next) {
-        return release.isReadableAt(tenure.log().latestVersion(), next.plan);
+        int version = tenure.log().latestVersion();
+        return release.isReadableAt(version, next.plan) && (version >= KeptBags.VERSION || !next.kept.mayKeepAny());
     }
 
     private void log(Wanted next) {
@@ -129,10 +123,10 @@ public final class Changeover {
                 participant.devices().drop(device, part, "the device left its building's site");
             }
         }
-        reportDiscards(next);
+        BuildingPlan plan = next.kept.settle(tenure);
         participant.devices().rename(next.renames);
         List<String> newcomers = newcomers(next);
-        tenure.log().record(Fact.newBuilder().setInstalled(next.plan).setRenamesHealth(!next.renames.isEmpty()));
+        tenure.log().record(Fact.newBuilder().setInstalled(plan).setRenamesHealth(!next.renames.isEmpty()));
         for (String device : newcomers) {
             // The last word of a unit that had this name before must not pass for the new one's.
             if (tenure.state().device(device).loggedSample() > 0) {
@@ -142,31 +136,6 @@ public final class Changeover {
         }
         participant.sweeps().reopen();
         onInstalled.run();
-    }
-
-    /** The catalog has looked for such tuples, but a commit may have come since. */
-    private void reportDiscards(Wanted next) {
-        List<String> losses = new ArrayList<>();
-        for (Discard discard : next.discards) {
-            List<Tuple> lost = discard.lostOf(tenure.state().shelves().entries(discard.bag()).stream()
-                    .map(Entry::tuple)
-                    .toList());
-            if (!lost.isEmpty()) {
-                losses.add(discard.describe("has lost", lost, lost.size()));
-            }
-        }
-        if (!losses.isEmpty()) {
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setRaised(Alarm.newBuilder()
-                                    .setKind("discarded")
-                                    .setSubject(tenure.building())
-                                    .setText("in version " + next.plan.getVersion() + " " + losses.get(0)
-                                            + (losses.size() > 1
-                                                    ? "; so have " + (losses.size() - 1) + " more bags"
-                                                    : ""))
-                                    .setSinceUs(tenure.loop().wallUs())));
-        }
     }
 
     /** The devices that take over from none of the plan in force. */

@@ -35,7 +35,9 @@ public record Discard(String bag, Set<Value> points, List<Tuple> declared) {
                 discards.add(new Discard(
                         bag.getName(),
                         Set.of(),
-                        bag.getHoldsList().stream().map(Protos::tuple).toList()));
+                        bag.getKept()
+                                ? List.of()
+                                : bag.getHoldsList().stream().map(Protos::tuple).toList()));
             }
         }
         for (DeviceSpec device : old.getDevicesList()) {

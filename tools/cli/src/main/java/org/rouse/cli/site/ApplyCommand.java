@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.AppliedSite;
 import org.rouse.client.RouseClient;
 import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,8 +45,10 @@ public final class ApplyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Map<String, String> files = SiteFiles.read(folder).files();
         RouseClient client = cluster.client();
+        long judged = HarmScreen.pass(
+                () -> SiteLoader.load(SiteFiles.of(files), ForkJoinPool.commonPool()), base, harm.waivers(), client);
         output.progress("Sending " + Output.count(files.size(), "file") + ", and waiting for every building...");
-        AppliedSite applied = client.apply(files, why, base, harm.waivers());
+        AppliedSite applied = client.apply(files, why, judged, harm.waivers());
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,

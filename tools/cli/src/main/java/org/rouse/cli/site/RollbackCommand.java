@@ -12,6 +12,8 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.client.AppliedSite;
 import org.rouse.client.RouseClient;
 import org.rouse.client.SiteVersion;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,11 +57,13 @@ public final class RollbackCommand implements Callable<Integer> {
         }
         long wanted =
                 version != null ? version : versions.get(versions.size() - 2).version();
-        AppliedSite applied = client.rollBack(
-                wanted,
-                ("back to version " + wanted + " " + why).strip(),
+        long base = HarmScreen.pass(
+                () -> SiteLoader.loadStored(SiteFiles.of(client.source(wanted))),
                 versions.get(versions.size() - 1).version(),
-                harm.waivers());
+                harm.waivers(),
+                client);
+        AppliedSite applied =
+                client.rollBack(wanted, ("back to version " + wanted + " " + why).strip(), base, harm.waivers());
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,

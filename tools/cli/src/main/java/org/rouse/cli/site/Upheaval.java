@@ -118,10 +118,10 @@ record Upheaval(
                         .toList(),
                 preview.strandedOrders(disabled(status)),
                 disarmed(new Disarming(preview.changes(), Consent.NONE), client),
-                lost(new TupleLosses(preview.changes(), Consent.NONE), client));
+                lost(new TupleLosses(preview.changes(), Consent.NONE, status.clusterVersion()), client));
     }
 
-    private static List<String> disarmed(Disarming disarming, RouseClient client) {
+    static List<String> disarmed(Disarming disarming, RouseClient client) {
         List<DeviceRow> devices = disarming.buildings().stream()
                 .flatMap(building -> AllDevices.in(building, client).stream())
                 .map(device -> DeviceRow.newBuilder()
@@ -134,7 +134,7 @@ record Upheaval(
                 .toList();
     }
 
-    private static List<String> lost(TupleLosses losses, RouseClient client) {
+    static List<String> lost(TupleLosses losses, RouseClient client) {
         return Together.map(List.copyOf(losses.bags()), name -> {
                     Bag bag = client.read(name, null, losses.limit(name));
                     return losses.among(

@@ -1,0 +1,96 @@
+package org.rouse.shard.editing;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.StoreBagSpec;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.Succession;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+
+/**
+ * Keeps the tuples that a new plan has no place for, unless its author agreed to lose them. The catalog has found none, but a commit
+ * may have come since it looked, and by now the plan cannot be refused.
+ *
+ * <p>A store bag stays in the plan that is logged. A device's tuples get a store bag of their own. Either goes with the first later
+ * plan that finds it empty.
+ */
+public final class KeptBags {
+    /** The cluster version from which a shard can keep them. */
+    public static final int VERSION = 4;
+
+    private final BuildingPlan next;
+    private final List<Discard> discards;
+    private final Predicate<String> droppable;
+
+    KeptBags(BuildingPlan old, BuildingPlan next, Succession succession, Predicate<String> droppable) {
+        this.next = next;
+        this.droppable = droppable;
+        discards = Discard.allOf(old, next, succession);
+    }
+
+    boolean mayKeepAny() {
+        return discards.stream().anyMatch(discard -> !droppable.test(discard.bag()));
+    }
+
+    /** Gives the plan to log, and raises an alarm for what it keeps and one for what it loses. Nothing may be under way on the bags. */
+    BuildingPlan settle(Tenure tenure) {
+        if (discards.isEmpty()) {
+            return next;
+        }
+        Set<String> names = new HashSet<>();
+        next.getDevicesList().forEach(device -> names.add(device.getName()));
+        next.getBagsList().forEach(bag -> names.add(bag.getName()));
+        BuildingPlan.Builder plan = next.toBuilder();
+        List<String> losses = new ArrayList<>();
+        List<String> kept = new ArrayList<>();
+        for (Discard discard : discards) {
+            List<Tuple> tuples = discard.lostOf(tenure.state().shelves().entries(discard.bag()).stream()
+                    .map(Entry::tuple)
+                    .toList());
+            if (!tuples.isEmpty() && droppable.test(discard.bag())) {
+                losses.add(discard.describe("has lost", tuples, tuples.size()));
+            } else if (!tuples.isEmpty()) {
+                StoreBagSpec.Builder bag = plan.addBagsBuilder().setKept(true).setName(discard.bag());
+                if (!discard.isWhole() || names.contains(discard.bag())) {
+                    bag.setName(freeName(tenure, names));
+                    tuples.forEach(tuple -> bag.addHolds(Protos.data(tuple)));
+                }
+                kept.add(discard.describe("would have lost", tuples, tuples.size()) + "; the bag " + bag.getName()
+                        + " keeps that until it is taken");
+            }
+        }
+        raise(tenure, "discarded", losses);
+        raise(tenure, "kept", kept);
+        return plan.build();
+    }
+
+    private String freeName(Tenure tenure, Set<String> names) {
+        for (int number = 1; ; number++) {
+            String name = tenure.building() + "/kept-" + next.getVersion() + "-" + number;
+            if (tenure.state().shelves().bag(name) == null && names.add(name)) {
+                return name;
+            }
+        }
+    }
+
+    private void raise(Tenure tenure, String kind, List<String> sentences) {
+        if (!sentences.isEmpty()) {
+            String more = sentences.size() > 1 ? "; the same goes for " + (sentences.size() - 1) + " more bags" : "";
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setRaised(Alarm.newBuilder()
+                                    .setKind(kind)
+                                    .setSubject(tenure.building())
+                                    .setText("in version " + next.getVersion() + " " + sentences.get(0) + more)
+                                    .setSinceUs(tenure.loop().wallUs())));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package org.rouse.cli.site;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
+import org.rouse.client.Waivers;
+import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+
+/** Refuses an edit that disarms a safety rule or loses tuples, while the catalog may be led by release 0.3.0, which refuses neither. */
+final class HarmScreen {
+    /** The cluster version from which every coordinator refuses them itself. */
+    private static final int CATALOG_REFUSES = 4;
+
+    private HarmScreen() {}
+
+    /** Gives the base to apply the site on: the version that it was judged against, unless the author has named one. */
+    static long pass(Supplier<Site> edited, long base, Waivers waivers, RouseClient client) throws IOException {
+        Status status = client.status();
+        if (status.clusterVersion() >= CATALOG_REFUSES || status.siteVersion() == 0) {
+            return base;
+        }
+        long judged = base == 0 ? status.siteVersion() : base;
+        Site inForce = SiteLoader.loadStored(SiteFiles.of(client.source(judged)));
+        List<PlanChange> changes =
+                Upheaval.preview(inForce, edited.get(), client).changes();
+        Consent consent = new Consent(waivers.abandonsHolds(), waivers.disarm(), waivers.dropTuples());
+        List<String> harms = Stream.concat(
+                        Upheaval.disarmed(new Disarming(changes, consent), client).stream(),
+                        Upheaval.lost(new TupleLosses(changes, consent, status.clusterVersion()), client).stream())
+                .toList();
+        if (!harms.isEmpty()) {
+            throw Exit.badInput(String.join("\n", harms));
+        }
+        return judged;
+    }
+}
