@@ -45,7 +45,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
-    private final Stalls stalls = new Stalls();
+    private final GatewayStalls stalls = new GatewayStalls();
     private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
     private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
 

@@ -6,7 +6,7 @@ package org.rouse.gateway.cell;
  *
  * <p>A gateway that stalls again and again would then hear nothing, so it takes what has queued after all but the first.
  */
-final class Stalls {
+final class GatewayStalls {
     /** A shard allows a second for the error of a sample's time, and a session ticks many times in this. */
     private static final long STALL_US = 1_500_000;
 
