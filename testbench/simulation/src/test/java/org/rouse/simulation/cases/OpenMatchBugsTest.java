@@ -33,7 +33,6 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aMatchThatEndsWithinASecondOfItsSensorsBootIsOnRecord() {
         Stage stage = stage("when; none a/s-1 (\"v\", 0)")
                 .sample(12_000, "a/s-1", 2, "")
@@ -60,19 +59,16 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aJoinThatHeldInAnOutageOfAllCoordinatorsIsOnRecord() {
         assertThat(Soak.runRoom(201522, null).failures()).isEmpty();
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aTimedMatchOnTwoPointsOfOneDeviceInAPauseIsOnRecord() {
         assertThat(Soak.runRoom(201924, null).failures()).isEmpty();
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aTimedMatchThatSpansAnOutageAndAPauseIsOnRecord() {
         assertThat(Soak.runRoom(202780, null).failures()).isEmpty();
     }
