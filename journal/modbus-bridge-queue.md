@@ -13,7 +13,7 @@ All the units of a host and port share `BridgeQueue`, with one request each. The
 |---|---|---|
 | Order | `safety` first, and the rest by age, with a poll counted as 2 s younger. A waiting poll can be raised, since a device has one request out at a time. | Strict priority for transactions: the polling of locks could starve every sensor. |
 | When a unit is dead | After three misses in a row. | After one or two: a sound fan on a noisy line would wait seconds behind the dead. |
-| The dead's share | An eighth for one, a quarter for two or three, and three eighths for more. No limit if all are dead. | An eighth for all was built first. With three dead, a unit that had returned stayed `silent` for 23 s, and a `safety` rule aborted on it. A quarter at most came next: with four dead, one seed in 20,000 found a returned unit only after 15.7 s. |
+| The dead's share | An eighth for one, a quarter for two or three, and three eighths for more. No limit if all are dead. | An eighth for all was built first. With three dead, a unit that had returned stayed `silent` for 23 s, and a `safety` rule aborted on it. A quarter at most came next: with four dead, one seed in 20,000 found a returned unit only after 15.7 s. Three eighths did not mend that seed, so a unit that has never answered also counts as long dead, and goes behind one that has just died. |
 | A request's time-out | It begins again when an older request on another connection ends, and is longer just after a time-out of another unit. | A plain time-out was built first. With two dead units and several connections, a sound unit timed out behind them, was taken for dead, and never joined: 4 of 700 seeds. |
 | Exception 06 | Ten more tries. | 500 ms of patience was kept at first. One wait for the line used it up, and a sound drive showed `fault`. |
 | A host that cannot be reached | One failed connection fails all that wait. | One time-out each would show the last of eight units as `ok` for 16 s. |

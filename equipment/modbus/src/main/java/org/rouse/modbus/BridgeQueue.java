@@ -57,6 +57,7 @@ final class BridgeQueue {
         private final long timeoutUs;
         private @Nullable Waiting waiting;
         private int misses;
+        private boolean hasAnswered;
 
         private Unit(ModbusSpec spec, long timeoutUs) {
             this.spec = spec;
@@ -94,6 +95,11 @@ final class BridgeQueue {
         private void answer(Waiting request, Answer answer) {
             if (!(answer instanceof ModbusRequest.Unsent)) {
                 misses = isMiss(answer) ? Math.min(MOST_MISSES, misses + 1) : 0;
+                hasAnswered |= misses == 0;
+                if (isDead() && !hasAnswered) {
+                    // It was dead before the gateway began to count.
+                    misses = MOST_MISSES;
+                }
             }
             if (units.contains(this)) {
                 request.then.accept(answer);
