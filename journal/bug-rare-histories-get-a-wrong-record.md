@@ -23,3 +23,6 @@ The causes are by reading the stories, and were not traced in the code.
 | 202113 | A match had to outlast a boot by a second, in case it was only the reading from before. | A tenth is enough. |
 
 **Tests.** `OpenMatchBugsTest` has each, the open ones as expected failures. Seven are still named by seed, so a change to the generator must first turn them into scenarios.
+
+**One more, with no test yet.** Of 5,000 histories with jams alone, one had two sure `missed` records for one match of `(1 or 2) and 3`, a `safety` rule. Sensor 1 fitted from 30 to 36 s, sensor 2 from
+12 to 18 s and from 54 to 60 s, and sensor 3 from 48 to 66 s. They were jammed from 20, 26 and 50 s, all until 68 s. It was not traced.
