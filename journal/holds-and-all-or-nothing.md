@@ -39,6 +39,19 @@ A stage after `then` is judged at the decision, and again in its follow-up, sinc
 
 The price is room. A hold of a small number takes 25 bytes of a pool of 3,968, and its release 6 more, so a pool full of holds could not take the part that ends them. Hence the limit of 100.
 
+A count alone was wrong both ways. Holds of a 47-byte text filled a sign's pool long before the hundredth, and a `safety` `hold` or `put` then aborted with `nok`. And a wired
+controller of 160 lights could not have one hold on each. So `SafetyRoom` counts bytes, and keeps 768 of the pool, as events do. The count of 100 is left for the 16 outputs that one part can name.
+
+## A hold that keeps an alarm back
+
+A `normal` rule with `put fan` and `alarm "bad air"` waited for a janitor's hold, and nobody was told while the air stayed bad: `missed` comes only when the match ends.
+
+| option | verdict |
+|---|---|
+| An `alarm` is no other change | The rule would commit once, say "the fan runs" of a fan that does not, and not fire again. |
+| `blocked` for such a rule, whatever it waits for | A false `if` or a disabled rule would call a person too. |
+| **`blocked` while it waits for a hold** | Chosen. It comes after a second, and names the holder. |
+
 ## The word
 
 `under holds` is on the line and not on the rule, since a rule may have forty lights and one fan. Inferring it for globs was rejected: `put {lab}/damper-*` is a glob too.

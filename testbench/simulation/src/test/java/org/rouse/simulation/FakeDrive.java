@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.rouse.device.Board;
+import org.rouse.device.flash.FlashLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -44,13 +44,13 @@ final class FakeDrive {
     Runnable afterWrite = () -> {};
 
     static final class Files {
-        final byte[] flash = new byte[Board.FLASH_BYTES];
+        byte[] flash = new byte[0];
         WrittenOutputs outputs = WrittenOutputs.getDefaultInstance();
         long layout;
 
         Files copy() {
             Files copy = new Files();
-            System.arraycopy(flash, 0, copy.flash, 0, flash.length);
+            copy.flash = flash.clone();
             copy.outputs = outputs;
             copy.layout = layout;
             return copy;
@@ -75,9 +75,10 @@ final class FakeDrive {
                     throw new UncheckedIOException(new IOException("no space left on device"));
                 }
                 Files files = disk.computeIfAbsent(device.getAddress(), first -> new Files());
-                if (files.layout != layout) {
+                if (files.layout != layout || files.flash.length == 0) {
                     files.layout = layout;
-                    Arrays.fill(files.flash, (byte) 0);
+                    files.flash =
+                            new byte[FlashLayout.of(device.getPointsCount()).bytes()];
                 }
                 return new FakeStore(files, loop);
             }

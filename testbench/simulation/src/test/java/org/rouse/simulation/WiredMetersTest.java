@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Outcome;
@@ -59,6 +61,33 @@ class WiredMetersTest {
         site.pass(11);
 
         assertThat(drive.writes).as("the writes within the bound").hasSize(8);
+    }
+
+    @Test
+    void eachOutputOfALargeControllerMayBeHeldAndASafetyPutStillEndsItsHold() {
+        StringBuilder points = new StringBuilder("device,point,role,type,initial,register\n");
+        for (int point = 0; point < 160; point++) {
+            points.append("b1/lights,p%d,actuator,number,0,holding %d\n".formatted(point, point));
+        }
+        OperatedCampus site = start(SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nb1/gw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand,modbus_host\nb1/lights,b1/gw,,,drive.example\n",
+                "points.csv",
+                points.toString())));
+
+        for (int first = 0; first < 160; first += 16) {
+            String lines = IntStream.range(first, first + 16)
+                    .mapToObj("hold b1/lights (\"p%d\", 5)\n"::formatted)
+                    .collect(Collectors.joining());
+            site.submit("b1", Urgency.MANUAL, lines);
+        }
+        site.submit("b1", Urgency.SAFETY, "put b1/lights (\"p0\", 100)");
+        site.pass(10);
+
+        assertThat(drive.holding(0)).isEqualTo(100);
+        assertThat(IntStream.range(1, 160)).allMatch(register -> drive.holding(register) == 5);
     }
 
     @Test

@@ -41,7 +41,7 @@ public final class Limits {
     /** Lines of one transaction that name the same device. */
     public static final int DEVICE_LINES = 16;
 
-    /** The holds below {@code safety} on one device. Its pool then still has room for a {@code safety} part that ends them all. */
+    /** The holds below {@code safety} on any {@link #DEVICE_LINES} outputs of a device, all of which one {@code safety} part may have to end. */
     public static final int LESSER_HOLDS = 100;
 
     public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(5);

@@ -112,7 +112,7 @@ final class FailureLog {
         tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision)));
     }
 
-    private static String subject(Rule rule) {
+    static String subject(Rule rule) {
         return rule.priority() == Priority.SAFETY ? "this safety rule" : "this rule, which raises an alarm,";
     }
 }

@@ -11,7 +11,8 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 
 /**
- * A match that is due to fire and has not committed. A {@code safety} rule calls a person if it is held up.
+ * A match that is due to fire and has not committed. A {@code safety} rule calls a person if it is held up. So does any rule whose
+ * {@code alarm} a hold keeps back, since a hold may last for days and shows as no fault.
  *
  * <pre>
  * untried --a firing starts--> tried --it aborts--> on record
@@ -69,9 +70,9 @@ final class OwedFiring {
         return stage == Stage.ON_RECORD;
     }
 
-    /** @param holdup what keeps it from getting on, or null while its devices are being asked */
+    /** @param holdup what keeps it from getting on, or null while that is nothing to call a person for */
     void watch(Supplier<@Nullable String> holdup) {
-        if (watch == null && rule.priority() == Priority.SAFETY) {
+        if (watch == null && failures.callsAPerson(rule)) {
             watch = tenure.agenda().after(BLOCKED_AFTER_US, () -> look(holdup));
         }
     }
@@ -83,11 +84,14 @@ final class OwedFiring {
     }
 
     private void look(Supplier<@Nullable String> holdup) {
-        String cause = lastAbort != null ? lastAbort.getBag() + ": " + lastAbort.getDetail() : holdup.get();
-        if (tenure.isPaused() && events.stream().anyMatch(event -> tenure.plan().owns(event.bag()))) {
+        boolean isSafety = rule.priority() == Priority.SAFETY;
+        String cause = isSafety && lastAbort != null ? lastAbort.getBag() + ": " + lastAbort.getDetail() : holdup.get();
+        if (isSafety
+                && tenure.isPaused()
+                && events.stream().anyMatch(event -> tenure.plan().owns(event.bag()))) {
             failures.cannotAct(rule, "its building was paused, which drops its event");
         } else if (cause != null) {
-            failures.alarm("blocked", rule, "this safety rule is due and cannot commit (" + cause + ")");
+            failures.alarm("blocked", rule, FailureLog.subject(rule) + " is due and cannot commit (" + cause + ")");
         } else {
             watch = tenure.agenda().after(LOOK_AGAIN_US, () -> look(holdup));
         }

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Effect;
@@ -399,6 +400,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private @Nullable String holdup() {
         Disabled disabled = disabled();
         HomeTransaction firing = foremost();
+        if (rule.priority() != Priority.SAFETY) {
+            return firing != null && firing.waitsForAHold() ? firing.holdup() : null;
+        }
         if (tenure.isPaused() || (firing == null && inputs.awaitAJoin())) {
             return "its building is paused";
         }

@@ -123,6 +123,11 @@ public final class HomeTransaction {
                 : facts.blamed(obstacle) + ": " + obstacle.getDetail();
     }
 
+    /** Whether it is a hold that it waits for, while it holds nothing. */
+    public boolean waitsForAHold() {
+        return holdup() != null && obstacle.getHeld();
+    }
+
     /** Its match is over. It leaves no record if it never got as far as its actions. */
     public void cancel(String why) {
         if (ended) {

@@ -17,7 +17,6 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Interlock;
-import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
@@ -102,7 +101,7 @@ final class Interlocks {
         for (Map.Entry<String, List<Effect>> held : heldDevices(branch, step).entrySet()) {
             String device = held.getKey();
             OutputHolds holds = holdsBefore(branch, device);
-            long lesserBefore = holds.lesser();
+            SafetyRoom before = SafetyRoom.of(holds);
             List<Op> ops = ops(branch, device, held.getValue());
             int judged = 0;
             for (int index = 0; index < ops.size(); index++) {
@@ -123,12 +122,12 @@ final class Interlocks {
                                     && !holds.belowSafety(op).isEmpty())) {
                 return branch.lost(device, "a hold that it has to end turned out to have begun late");
             }
-            if (holds.lesser() > Math.max(lesserBefore, Limits.LESSER_HOLDS) && !branch.request.getFollowUp()) {
+            if (!branch.request.getFollowUp() && SafetyRoom.of(holds).isOverdrawnSince(before, tenure, device)) {
                 return branch.failed(
                         Reason.NOK,
                         device,
-                        "a device keeps at most " + Limits.LESSER_HOLDS
-                                + " holds below safety; release some, or let several holders share one name after as");
+                        "one more hold below safety would leave the device no room for a safety command;"
+                                + " release some, or let several holders share one name after as");
             }
         }
         return null;

@@ -2,7 +2,9 @@ package org.rouse.shard.participant;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
@@ -35,13 +37,14 @@ final class OutputHolds {
         }
     }
 
-    private final List<Hold> holds = new ArrayList<>();
+    private final Map<ValueData, List<Hold>> outputs = new LinkedHashMap<>();
 
     /** Takes any op on the device, and says whether that has ended a hold. */
     boolean play(Op op, Source source) {
         if (op.getVerb() != Verb.HOLD && op.getVerb() != Verb.RELEASE) {
             return false;
         }
+        List<Hold> holds = outputs.computeIfAbsent(point(op), any -> new ArrayList<>());
         boolean ended = source != Source.OWED && holds.removeIf(hold -> Ops.replaces(op, hold.op));
         if (op.getVerb() == Verb.HOLD) {
             holds.add(new Hold(op, source));
@@ -97,11 +100,10 @@ final class OutputHolds {
                 : top.op;
     }
 
-    /** How many holds below {@code safety} the device has. */
-    long lesser() {
-        return holds.stream()
-                .filter(hold -> hold.op.getPriority() != Urgency.SAFETY)
-                .count();
+    List<List<Op>> byOutput() {
+        return outputs.values().stream()
+                .map(holds -> holds.stream().map(Hold::op).toList())
+                .toList();
     }
 
     static ValueData point(Op op) {
@@ -113,8 +115,7 @@ final class OutputHolds {
     }
 
     private List<Hold> on(Op op) {
-        List<Hold> stack = new ArrayList<>(holds);
-        stack.removeIf(hold -> !point(hold.op).equals(point(op)));
+        List<Hold> stack = new ArrayList<>(outputs.getOrDefault(point(op), List.of()));
         stack.sort(LOWEST_FIRST);
         return stack;
     }

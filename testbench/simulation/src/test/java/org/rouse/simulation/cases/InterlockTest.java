@@ -239,6 +239,50 @@ class InterlockTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"hold", "put"})
+    void lesserHoldsOfLongTextsLeaveRoomForASafetyCommand(String verb) {
+        String leave = "LEAVE NOW BY THE NEAREST EXIT, AND NOT BY A LIFT";
+        Stage stage = lab().textActuator("a/sign");
+        for (int owner = 0; owner < 60; owner++) {
+            String hold = "hold a/sign ('v', 'Cleaning in progress, please use the other door') as client:n" + owner;
+            stage.request(1_000 + 400L * owner, "hold-" + owner, MANUAL, lines(hold));
+        }
+        Played played = stage.request(30_000, "smoke", SAFETY, lines(verb + " a/sign ('v', '" + leave + "')"))
+                .play(40);
+
+        assertThat(played.result("hold-38").committed()).isTrue();
+        assertThat(played.lines("a/sign", DeviceLine.Event.ACT))
+                .last()
+                .asString()
+                .contains(leave);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aRuleWhoseAlarmAHoldKeepsBackRaisesBlockedAtAnyPriority(String building) {
+        String actions = "put " + building + "/damper ('v', 100); alarm 'bad air'";
+        Stage stage = lab().rules(lines("rule vent; when; rd a/co2 ('v', > 1000); do; " + actions + "; end"))
+                .request(2_000, "hold", MANUAL, lines("hold " + building + "/damper ('v', 0) as client:janitor"))
+                .sample(10_000, "a/co2", 1_500, "");
+        CompletableFuture<List<String>> alarms = stage.alarmTextsAt(12_000, "blocked");
+        stage.play(20);
+
+        assertThat(alarms.join()).singleElement().asString().contains("vent", "raises an alarm", "client:janitor");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PAIR, "get a/notes ('none'); alarm 'bad air'"})
+    void aLesserRuleThatHasNoAlarmOrWaitsForNoHoldRaisesNone(String actions) {
+        Stage stage = lab().rules(lines("rule vent; when; rd a/co2 ('v', > 1000); do; " + actions + "; end"))
+                .request(2_000, "hold", MANUAL, lines(HOLD))
+                .sample(10_000, "a/co2", 1_500, "");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(18_000);
+        stage.play(20);
+
+        assertThat(alarms.join()).isEmpty();
+    }
+
+    @ParameterizedTest
     @CsvSource({"COMFORT, NORMAL", "MANUAL, NORMAL", "NORMAL, NORMAL", "MANUAL, SAFETY", "SAFETY, SAFETY"})
     void aHoldThatRacesATransactionNeverEndsUpBeneathIt(Priority holder, Priority user) {
         Stage stage = lab();

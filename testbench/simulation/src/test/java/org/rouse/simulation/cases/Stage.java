@@ -137,6 +137,14 @@ final class Stage {
         return this;
     }
 
+    /** An actuator that shows a text, which is "idle" at first. */
+    Stage textActuator(String name) {
+        device(name, "actuator", "idle");
+        int type = points.lastIndexOf("number");
+        points.replace(type, type + "number".length(), "string");
+        return this;
+    }
+
     Stage rules(String text) {
         rules.append(text).append('\n');
         return this;

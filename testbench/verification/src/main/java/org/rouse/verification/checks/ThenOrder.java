@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
+import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -189,15 +190,18 @@ final class ThenOrder {
                 && !spent.contains(op.bag())
                 && failuresOf(commit, op)
                         .noneMatch(failure -> "nok".equals(failure.reason())
-                                && (op.bag().equals(failure.bag()) || mayBeHeld(commit, failure)));
+                                && (op.bag().equals(failure.bag()) || mayBeHeld(commit, op, failure)));
     }
 
-    /** A hold on one of a stage's outputs keeps the rest of that stage waiting too. */
-    private boolean mayBeHeld(Commit commit, Attempt failure) {
+    /** A hold on one of a stage's outputs keeps the stage's other devices in that building waiting too. */
+    private boolean mayBeHeld(Commit commit, RecordedOp waiting, Attempt failure) {
         DeviceHistory device = history.device(failure.bag());
         return device != null
+                && history.device(waiting.bag()) != null
+                && Names.building(waiting.bag()).equals(Names.building(device.name()))
                 && commit.attempt().ops().stream()
-                        .anyMatch(op -> op.bag().equals(device.name()) && device.wasClaimed(op.tuple()));
+                        .filter(op -> op.stage() == waiting.stage() && op.bag().equals(device.name()))
+                        .anyMatch(op -> device.wasClaimed(op.tuple()));
     }
 
     private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {
