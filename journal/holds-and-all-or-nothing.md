@@ -69,4 +69,8 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 
 ## Left
 
+A `safety` `put` frees the rules that waited for the holds which it ends. On real processes a leak rule shut a gas valve and ended a hold on a fan, and a cooking rule that had waited for that hold opened the valve again
+within a second. Each commit is whole, and any later `put` would do the same, but here the `safety` `put` is the cause. `rouse check` warns of the two `put`s, and a `safety` `hold` is not undone.
+To give the waiting match up would need the time of the `put` in the log and a word back to the rule's home. That was not built.
+
 A hold that comes after a commit takes its output, as it must. Only a standing invariant between outputs could keep dampers and fan together then.

@@ -53,3 +53,8 @@ Refusing such rules would stop a plant that ran yesterday. The shard instead wit
 - The general seeded simulation draws such stages, but seldom holds one of their devices up for a second: with shared starts switched off, its first 200 seeds still passed. `SeededStartsTest` aims its faults at the commit.
   With shared starts off, 66 of its first 120 seeds fail `held-together`. With them on, none of 700 did.
 - That trial also showed that the check asked for no alarm in a building with no store bag, since nothing in the record shows that such a building answered. It now does, unless a shard was out near the end.
+
+## A restart in mid-hold
+
+A valve that lost power for a second ended its brief hold at the boot, while its pump ran on, and no alarm said so. A brief hold now keeps the mark `shared` in the shard's state, and a boot or a join
+before its end raises `apart`. Releasing the other holds was passed over: it would come seconds late, and the author may prefer them to run. A device does not report the end of a brief hold, so a boot after the end says nothing.

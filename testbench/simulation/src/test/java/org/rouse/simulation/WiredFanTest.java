@@ -124,6 +124,31 @@ class WiredFanTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {3, 25})
+    void aWiredFanThatHearsLateNeverRunsOnBehindTheDamperThatIsHeldWithIt(int lateS) {
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
+        CompletableFuture<ShardReply> answer =
+                send("hold b1/damper (\"position\", 100) for 15s; hold b1/fan (\"speed\", 80) for 15s");
+        site.clock.advance(400_000);
+        drive.answers = false;
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, false);
+        site.await(answer);
+        drive.writes.clear();
+
+        for (int second = 1; second <= 45; second++) {
+            site.pass(1);
+            drive.answers = second >= lateS;
+            assertThat(second < 16 || drive.holding(1) == 0)
+                    .as("the fan is off at %d s", second)
+                    .isTrue();
+        }
+
+        assertThat(drive.writes.contains("b1/gw HOLDING 1 [800]")).isEqualTo(lateS < 15);
+        assertThat(fansPart()).isEqualTo(lateS < 15 ? PartState.State.APPLIED : PartState.State.DROPPED);
+        assertThat(alarms().contains("dropped")).isEqualTo(lateS >= 15);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {30, 60})
     void aTimerBeginsAgainWhenTheDriveHasBeenSilent(int silentSeconds) {
         drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);

@@ -273,6 +273,7 @@ public final class Devices implements Cells.Listener {
                 noteWhatNoSnapshotCarries(device, state);
                 recallThePause(device, state);
             }
+            timedParts.interrupted(device.getName(), tenure.steadyUs(), "joined again");
             tenure.log()
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
@@ -364,6 +365,9 @@ public final class Devices implements Cells.Listener {
                 : tenure.steadyUs() - sample.getAgeMs() * 1000;
         backlogs.logged(name, takenUs);
         boolean lostCount = state.hasLostCount(sample);
+        if (sample.getKind() == Sample.Kind.BOOT && !sample.getHoldsGoOn()) {
+            timedParts.interrupted(name, takenUs, "lost power");
+        }
         tenure.log()
                 .recordAsOf(
                         takenUs,

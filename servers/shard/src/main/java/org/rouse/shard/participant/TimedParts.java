@@ -12,11 +12,14 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Late;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.TimedPart;
 import org.rouse.shard.proto.Timing;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Fittings;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.wire.GatewayLink;
@@ -114,6 +117,22 @@ public final class TimedParts {
         }
     }
 
+    /** Before the log has a boot or a join at this time, which ends the device's brief holds and not those that stand with them. */
+    void interrupted(String device, long atUs, String how) {
+        DeviceState state = tenure.state().device(device);
+        for (Holding hold : state.holds()) {
+            if (hold.getShared()
+                    && !state.pending().containsKey(hold.getOp().getNumber())
+                    && atUs >= hold.getSinceSteadyUs()
+                    && atUs + PROMPT_MS * 1000 < ActuatorHolds.endsUs(hold, atUs)) {
+                raise(
+                        device,
+                        "it " + how + ", which ends a brief hold, so " + ActuatorHolds.point(hold)
+                                + " may have fallen back while the outputs that were held with it ran on");
+            }
+        }
+    }
+
     /** Compares the late commands of a commit whose home this is with their lone holds, once those are acknowledged too. */
     public void review(TxnId txn) {
         Settled known = tenure.state().unapplied().of(txn);
@@ -196,6 +215,10 @@ public final class TimedParts {
                 .record(Fact.newBuilder()
                         .setTimed(news(timing)
                                 .addApart(Apart.newBuilder().setDevice(device).setText(text))));
+        raise(device, text);
+    }
+
+    private void raise(String device, String text) {
         tenure.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()

@@ -120,6 +120,13 @@ public record ActuatorHolds(List<Holding> all) {
                 : hold.toBuilder().setSinceSteadyUs(steadyUs).clearUndated().build());
     }
 
+    ActuatorHolds sharing(long id, long startUs) {
+        return dated(id, startUs)
+                .with(hold -> id(hold) == id && isBrief(hold)
+                        ? hold.toBuilder().setShared(true).build()
+                        : hold);
+    }
+
     ActuatorHolds shortened(long id, int byMs) {
         return with(hold -> id(hold) != id || byMs <= 0 || byMs >= hold.getOp().getLastsMs()
                 ? hold

@@ -191,7 +191,7 @@ public final class StageTimings {
         }
         for (Op op : writes) {
             if (isTimed(op) && timed.getTiming().getShared()) {
-                device.holds = device.holds.dated(
+                device.holds = device.holds.sharing(
                         op.getEntry().getId(), timed.getTiming().getStartSteadyUs());
             }
         }

@@ -149,6 +149,27 @@ class HeldTogetherTest {
         assertThat(alarms(played)).singleElement().asString().contains("a/pump", "may not end together");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"kill, target: device a/valve, for: 1s", "wipe, target: device a/valve, for: 1s"})
+    void aValveThatRestartsWhileItsPumpRunsOnIsReportedThoughTheLeaderHasChanged(String fault) {
+        Played played = stage((VALVE + timed("b/pump")).replace("10s", "40s"))
+                .fault("at: 14s, do: kill, target: leader a, for: 3s")
+                .fault("at: 25s, do: " + fault)
+                .play(70);
+
+        assertThat(alarms(played)).singleElement().asString().contains("a/valve", "held with it ran on");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 25", "false, 14"})
+    void aRestartAfterASharedHoldOrInALoneOneRaisesNoAlarm(boolean shared, int atS) {
+        Played played = stage(shared ? VALVE + timed("b/pump") : timed("a/valve"))
+                .fault("at: " + atS + "s, do: kill, target: device a/valve, for: 1s")
+                .play(50);
+
+        assertThat(alarms(played)).isEmpty();
+    }
+
     @Test
     void theCheckFailsAPumpThatRunsOnBehindItsValve() {
         Played played = afterTheVotes(VALVE + timed("a/pump"), "jam, target: device a/pump, for: 4s")

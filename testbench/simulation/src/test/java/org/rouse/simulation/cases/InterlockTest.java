@@ -210,6 +210,18 @@ class InterlockTest {
         assertThat(played.moves("a/fan")).containsExactly(0L, 80L, 0L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"put, 80", "hold, 5"})
+    void aRuleThatWaitedForALesserHoldFollowsASafetyPutButNotASafetyHold(String verb, long last) {
+        Played played = lab().rules(lines("rule purge; when; rd a/co2 ('v', > 1000); do; " + PAIR + "; end"))
+                .request(2_000, "hold", MANUAL, lines(HOLD))
+                .sample(5_000, "a/co2", 1_500, "")
+                .request(12_000, "smoke", SAFETY, lines(verb + " a/fan ('v', 5)"))
+                .play(30);
+
+        assertThat(played.moves("a/fan")).contains(5L).endsWith(last);
+    }
+
     @Test
     void aSafetyRuleThatMeetsASafetyHoldRaisesBlockedAndNamesTheHolder() {
         Stage stage = lab().rules(
