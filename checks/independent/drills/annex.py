@@ -13,7 +13,7 @@ GATEWAY = "x/gw"
 FAN_ID = "f4:ce:36:00:1a:2b:3c:4d"
 LAMPS = 40
 STACKS, STACK = 24, 12
-APART = ("x/ward/det-1", "x/ward/fan")  # Each has a process of its own.
+APART = ("x/ward/det-1", "x/ward/fan", "x/skid/valve", "y/skid/pump")  # Each has a process of its own.
 LINGER_S = 20
 LOOP_ENDS = 1000
 
@@ -22,6 +22,7 @@ bag x/desk
 bag x/tally holds ("smoke", 0), ("hour", 0), ("linger", 0), ("flag", 0)
 bag x/loop
 bag x/flood
+bag x/notes
 bag y/desk
 bag y/loop
 
@@ -40,6 +41,30 @@ when
 do
   get x/tally ("flag", ?n)
   put x/tally ("flag", ?n + 1)
+end
+
+rule purge
+when
+  rd x/desk ("purge", ?n)
+do
+  put x/lab/damper ("position", ?n)
+  put y/lab/fan ("position", ?n)
+end
+
+rule vent
+  priority safety
+when
+  rd x/desk ("vent", ?n)
+do
+  put x/lab/damper ("position", ?n)
+  put y/lab/fan ("position", ?n)
+end
+
+rule leak
+when
+  rd x/desk ("leak", ?n)
+do
+  alarm "leak", ?n
 end
 
 rule linger-long
@@ -111,6 +136,9 @@ class Annex:
             add(f"x/hall/lamp-{n}", "level", "actuator")
         for stack, n in itertools.product(range(STACKS), range(STACK)):
             add(f"x/stack-{stack}/lamp-{n}", "level", "actuator")
+        for name in ("x/lab/damper", "y/lab/fan", "x/skid/valve", "y/skid/pump"):
+            add(name, "position", "actuator", {"mains": "yes"})
+        add("x/lab/gauge", "pascal", "sensor", {"mains": "yes"})
         add("x/ward/blind", "position", "actuator")
         add("x/ward/bell", "press", "event", initial="", expires_s="never")
         add("x/ward/probe", "celsius", "sensor", min=0, max=100, deadband=5)
@@ -145,7 +173,7 @@ class Annex:
 
         def all_have_joined():
             buildings = (self._cluster.status() or {}).get("buildings", [])
-            return any(each["name"] == "x" and each["leader"] and each["joined"] == each["devices"] for each in buildings)
+            return {"x", "y"} <= {each["name"] for each in buildings if each["leader"] and each["joined"] == each["devices"]}
 
         wait_until("the annex's devices to join", all_have_joined, 120)
 
@@ -164,3 +192,7 @@ class Annex:
         node = self.apart.get(prefix, self.cell)
         lines = (json.loads(line) for line in node.output.read_text().split("\n")[:-1])
         return [line["tuple"] for line in lines if line.get("event") == event and line["device"].startswith(prefix)]
+
+    def positions(self, device):
+        """Each position that it has moved to."""
+        return [int(text.strip("()").split()[-1]) for text in self.lines("act", device)]

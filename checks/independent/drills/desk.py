@@ -64,9 +64,18 @@ class Desk:
             raise Stuck(f"{lines} ended as {answer}")
         return answer
 
+    def again(self, answer):
+        return self.must("GET", f"/v1/transactions?{urlencode({'key': answer['key'], 'building': answer['txn'].partition('.')[0]})}")
+
     def parts(self, answer):
         """How the parts of a commit stand now."""
-        return [part["state"] for part in self.must("GET", f"/v1/transactions?{urlencode({'key': answer['key']})}")["parts"]]
+        return [part["state"] for part in self.again(answer)["parts"]]
+
+    def carry_out(self, *lines, **fields):
+        """Commits, and returns the answer once no part is open."""
+        answer = self.commit(*lines, **fields)
+        wait_until(f"the parts of {lines}", lambda: not {"pending", "overdue"} & set(self.parts(answer)), PATIENCE_S)
+        return self.again(answer)
 
     def tuples(self, bag, pattern=None):
         return [entry["tuple"] for entry in self.must("GET", f"/v1/bags/{bag}?{urlencode({'pattern': pattern} if pattern else {})}")["entries"]]
@@ -91,15 +100,25 @@ class Desk:
     def alarms(self, kind, building="x"):
         return sorted(alarm["subject"] for alarm in self.building(building)["alarms"] if alarm["kind"] == kind)
 
-    def fail_over(self):
-        leader = self.building()["leader"]
-        self.faults.kill_and_rejoin(next(node for node in self.cluster.coordinators if node.name == leader))
+    def alarms_about(self, words, building="x"):
+        """Those whose subject or text has the words."""
+        return [alarm for alarm in self.building(building)["alarms"] if words in f"{alarm['subject']} {alarm['text']}"]
 
-    def apply(self):
-        """Puts the annex in force as it now is, and leaves the rules of the main load as they are."""
+    def leader(self, building="x"):
+        name = self.building(building)["leader"]
+        return next(node for node in self.cluster.coordinators if node.name == name)
+
+    def fail_over(self, building="x"):
+        self.faults.kill_and_rejoin(self.leader(building))
+
+    def files(self):
+        """The annex as it now is, with the rules of the main load as they are in force."""
         version = self.must("GET", "/v1/site/versions")["versions"][-1]["version"]
         rules = self.must("GET", f"/v1/site/versions/{version}")["files"]["rules/campus.rules"]
-        self.must("PUT", "/v1/site", {"files": {**self._campus.files(0), "rules/campus.rules": rules}, "why": "a drill"})
+        return {**self._campus.files(0), "rules/campus.rules": rules}
+
+    def apply(self, **consent):
+        self.must("PUT", "/v1/site", {"files": self.files(), "why": "a drill", **consent})
 
     def resume(self, building):
         limit = time.monotonic() + PATIENCE_S

@@ -12,6 +12,7 @@ ILLEGAL_FUNCTION = 1
 class DriveUnit:
     def __init__(self):
         self.port, self.registers, self.writes = None, [0] * 8, []
+        self.write_functions, self.closes_connections = (WRITE_ONE, WRITE_MANY), False
 
     def listen(self, port):
         self.port = port
@@ -27,12 +28,14 @@ class DriveUnit:
                 number, _, size, unit = struct.unpack(">HHHB", file.read(7))
                 answer = self._answer(file.read(size - 1))
                 connection.sendall(struct.pack(">HHHB", number, 0, len(answer) + 1, unit) + answer)
+                if self.closes_connections:
+                    return
 
     def _answer(self, request):
         function, address, count = struct.unpack(">BHH", request[:5])
         if function == READ:
             return struct.pack(f">BB{count}H", READ, 2 * count, *self.registers[address : address + count])
-        if function not in (WRITE_ONE, WRITE_MANY):
+        if function not in self.write_functions:
             return bytes([function | 128, ILLEGAL_FUNCTION])
         words = [count] if function == WRITE_ONE else list(struct.unpack(f">{count}H", request[6:]))
         self.registers[address : address + len(words)] = words

@@ -7,6 +7,7 @@ from drive.clocks import NOTICED_S
 from drive.node import wait_until
 
 from .annex import APART, GATEWAY, LINGER_S
+from .drive_unit import WRITE_MANY
 
 BOUND_S = 30
 ACTION_BOUND_S = 12
@@ -205,6 +206,30 @@ def wired(desk):
     desk.expect_within(BOUND_S, "wired-writes", "the end of the override", lambda: desk.health("x/ward/drive"), "ok")
 
 
+def odd_drive(desk):
+    """It takes only function 16, closes each connection, and is then stopped at its panel."""
+    drive, name = desk.annex.drive, "x/ward/drive"
+    drive.write_functions, drive.closes_connections = (WRITE_MANY,), True
+    drive.writes.clear()
+    answer = desk.commit(f'put {name} ("speed", 45)', 'put x/ward/damper-1 ("position", 45)')
+    desk.expect_within(ACTION_BOUND_S, "odd-drive-is-written", "its parts", lambda: desk.parts(answer), ["applied"] * 2)
+    desk.expect("odd-drive-is-written", "its writes", list(drive.writes), [45])
+    drive.registers[0] = 0
+
+    def shown():
+        bag = desk.must("GET", f"/v1/bags/{name}")
+        return [bag.get("health"), [entry["tuple"] for entry in bag["entries"]], bag.get("standing")]
+
+    stopped, running = ["override", [["speed", 45]], [["speed", 0]]], ["ok", [["speed", 45]], [["speed", 45]]]
+    desk.expect_within(BOUND_S, "override-is-shown-and-handed-back", "its health, command and register", shown, stopped)
+    desk.fail_over()
+    desk.expect_within(BOUND_S, "override-is-shown-and-handed-back", "the same after a failover", shown, stopped)
+    desk.expect("override-is-shown-and-handed-back", "its writes until then", list(drive.writes), [45])
+    desk.must("POST", "/v1/devices/hand-back", {"device": name})
+    desk.expect_within(BOUND_S, "override-is-shown-and-handed-back", "the same after the order", shown, running)
+    desk.expect("override-is-shown-and-handed-back", "its writes", list(drive.writes), [45, 45])
+
+
 def pause(desk):
     desk.must("POST", "/v1/rules/disable", {"rule": "flag", "for_ms": STILL_S * 1000})
     before = desk.commit('put x/desk ("flag", 1)', 'put x/ward/damper-1 ("position", 51)')
@@ -270,5 +295,5 @@ def date_and_time(desk):
 
 DRILLS = (
     alternatives, sensors, loops, unworkable, out_of_service, wide_round, none_beside_then, spendthrift, renamed_and_wiped,
-    removed_and_put_back, wired, pause, dead_radio, date_and_time, new_secret,
+    removed_and_put_back, wired, odd_drive, pause, dead_radio, date_and_time, new_secret,
 )

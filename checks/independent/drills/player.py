@@ -5,9 +5,12 @@ import traceback
 
 from drive.node import Stuck
 
-from . import cluster, plant, rationing, requests
+from . import alarms, cluster, edits, holds, plant, rationing, requests
 
-UNDER_FIRE, UNDER_LOAD, LAST = requests.DRILLS, plant.DRILLS + rationing.DRILLS + cluster.DRILLS, cluster.LAST_DRILLS + rationing.LAST_DRILLS
+NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE
+UNDER_FIRE = requests.DRILLS + NEED_VERSION_4
+UNDER_LOAD = holds.DRILLS + alarms.DRILLS + edits.DRILLS + plant.DRILLS + rationing.DRILLS + cluster.DRILLS
+LAST = cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
 def name_of(drill):
@@ -29,6 +32,8 @@ class Player:
     def play(self, drills):
         """A drill that cannot finish is on record as such, and the next one goes ahead."""
         for drill in drills:
+            if drill in NEED_VERSION_4 and not self._desk.cluster.has_interlocks:
+                continue
             if name_of(drill) in self._names or drill is cluster.after_the_restore:  # The last drills need it.
                 began, end = time.monotonic(), "done"
                 try:

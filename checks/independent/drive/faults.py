@@ -143,6 +143,23 @@ class Faults:
         with self.outage("coordinators"):
             self._cut("part", self._cluster.coordinators, self._cluster.coordinators, seconds)
 
+    def stall_log(self, leader, seconds):
+        """Stops all the others, and returns the span in which nothing that the leader proposed can have been committed."""
+        others = [node for node in self._cluster.coordinators if node is not leader]
+        self._announce("stall", others, f" for {seconds:.1f} s")
+        with self.outage("coordinators"):
+            for node in others:
+                node.pause()
+            for node in others:
+                node.freeze()
+            start = time.time()
+            time.sleep(seconds)
+            span = [start, time.time()]
+            for node in others:
+                node.resume()
+            self._cluster.wait_for("leaders after a stall", lambda _: True, LEADERS_PATIENCE_S)
+        return span
+
     def delay_links(self, _, seconds=4, one_way_s=VERY_FAR_ONE_WAY_S):
         self._announce("delay", self._cluster.coordinators, f" by {one_way_s} s each way, for {seconds:.1f} s")
         with self._cluster.network.delay(one_way_s):

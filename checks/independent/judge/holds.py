@@ -1,10 +1,15 @@
 """Replays each priority array. Every commit on such a device also puts a mark, whose `act` places it among the lines."""
 
+import re
+from collections import Counter
+
 from .history import CLOCK_SLACK_S
 from .lines import LINE
+from .reports import open_alarms
 
 PRIORITIES = ("base", "comfort", "normal", "manual", "safety")
 BASE = ("base", None)
+OWNER = re.compile(r"\bclient(?::\w+)?")
 VERSION_SPREADS_S = 5  # From the catalog to every shard's leader.
 ENDED_WITHIN_S = 12  # The shard's own transaction, and the bound on its part.
 WRITTEN_DOWN_EVERY = 1 / 20  # Of a hold's time. A power cut takes what the device has counted since.
@@ -13,12 +18,24 @@ WRITTEN_DOWN_EVERY = 1 / 20  # Of a hold's time. A power cut takes what the devi
 def highest_hold_wins(history):
     """An output stands at the newest of its highest holds, or else at its base. A hold ends by its owner, on time or by a `safety` put.
 
-    No commit has a masked command beside its mark, unless that line says `under holds`.
+    No commit has a masked command beside its mark, unless that line says `under holds`. The answer then names the holder.
     """
     for device, about in history.site["devices"].items():
         for point, role in about["roles"].items():
             if role == "held":
                 yield from _Replay(history, device, point).violations()
+
+
+def ended_holds_are_told(history):
+    """The alarm `hold-ended` counts each hold that a `safety` put has ended, and no other."""
+    if not history.all("alarms"):
+        return
+    ended = Counter((commit.ops[0][1][0], owner) for commit in history.commits for _, owner in commit.preempted)
+    told = Counter()
+    for alarm in (alarm for alarm in open_alarms(history) if alarm["kind"] == "hold-ended"):
+        told[alarm["subject"], next(iter(OWNER.findall(alarm["text"])), None)] += alarm["count"]
+    for device, owner in (ended - told) + (told - ended):
+        yield f"{ended[device, owner]} holds of {owner} on {device} were ended, and alarms tell of {told[device, owner]}"
 
 
 def long_hold_lasts(history):
@@ -60,6 +77,7 @@ class _Replay:
         self._history, self._device, self._point = history, device, point
         self._array = {BASE: 0}
         self._timers = {}  # By place: the earliest and the latest end.
+        self._timed = set()  # The value of each timed hold so far.
         self._output = 0
 
     def violations(self):
@@ -115,6 +133,7 @@ class _Replay:
                 self._array[place] = item[2]
                 if ms:
                     lasts_s = int(ms) / 1000
+                    self._timed.add(item[2])
                     self._timers[place] = commit.decided + lasts_s, self._history.timer_ends(self._device, applied + lasts_s)
 
     def _half_applied(self, commit):
@@ -130,6 +149,18 @@ class _Replay:
             yield f"{commit} left lesser holds on {self._device}: {self._array}"
         if is_interlocked and not any(line.endswith(" under holds") for line in commit.lines):
             yield from (f"{commit} was masked by {self._array}" for _, item in commands if item[2] != self._top())
+        if is_interlocked and commands:
+            yield from self._untold(commit, *commands[0])
+
+    def _untold(self, commit, verb, item):
+        """A timed hold counts for a while after the device has ended it, so only one with no time must still stand."""
+        ops = self._history.reports_by_key[commit.key][0]["body"]["ops"]
+        holder = next(op for op in ops if (op["op"], op["bag"], *op["tuple"]) == (verb, *item)).get("held_by")
+        if not holder:
+            if item[2] != self._top():
+                yield f"{commit} was masked by {self._array}, and its answer does not say so"
+        elif self._array.get((holder["priority"], holder["owner"])) != holder["value"] and holder["value"] not in self._timed:
+            yield f"{commit} was told of the hold {holder}, and the device had {self._array}"
 
     def _lapse(self, line):
         for place, value in list(self._array.items()):

@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    backups, batteries, bounds, cases, devices, holds, keys, missed, order, progress, reports, rules, sent, service, stages,
-    tuples, upkeep,
+    alarms, backups, batteries, bounds, cases, devices, holds, keys, missed, order, progress, reports, rules, sent, service,
+    stages, stale, together, tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -19,9 +19,9 @@ PROMISES = (
     bounds.action_bound, bounds.parts_told_in_time, bounds.locks_end,
     rules.once_a_match, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
     missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,
-    batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history, reports.true_health,
-    upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
-    service.version_waits_for_all, service.rejoins_in_time,
+    holds.ended_holds_are_told, batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history,
+    reports.true_health, upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out,
+    backups.whole_backup, backups.exact_restore, service.version_waits_for_all, service.rejoins_in_time,
     service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
 )
 # Work that was in flight when a run was cut short would break these, so such a run does not judge them.
@@ -30,6 +30,8 @@ NEED_AN_END = {
     sent.sent_values_arrive, bounds.locks_end, rules.no_match_forgotten, missed.no_silent_miss, stages.then_order,
     holds.highest_hold_wins, holds.long_hold_lasts,
 }
+# Only drills give the evidence for these, so a run without that kind of entry has no verdict on them.
+OF_DRILLS = {together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall"}
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
 
@@ -38,12 +40,13 @@ def judge(history):
     """The violations of each promise, by its name; or an `Unjudged`."""
     global _history
     _history = history
+    promises = (*PROMISES, *(promise for promise, kind in OF_DRILLS.items() if history.all(kind)))
     if len(history.reports) < LARGE:
-        verdicts = map(_violations, PROMISES)
+        verdicts = map(_violations, promises)
     else:
         with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
-            verdicts = pool.map(_violations, PROMISES, chunksize=1)
-    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(PROMISES, verdicts)} | cases.verdicts(history)
+            verdicts = pool.map(_violations, promises, chunksize=1)
+    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(promises, verdicts)} | cases.verdicts(history)
 
 
 def _violations(promise):

@@ -122,6 +122,17 @@ class Holds(Case):
         self.story.device(t, PUMP, "lapse", "speed", 60)
         self.story.device(t, PUMP, "act", "speed", 50)
 
+    def name_holder(self, key, value):
+        self.story.body_of(key)["ops"][1]["held_by"] = {"owner": "client", "priority": "manual", "value": value}
+
+    def preempt(self):
+        self.story.note("interlocks", 1)
+        self.order(20, "safety", "put", 30, moves_to=30)
+        self.story.body_of("k20")["ops"].append(
+            {"op": "release", "bag": PUMP, "tuple": ["speed"], "priority": "manual", "owner": "client", "preempts": True}
+        )
+        self.story.final[PUMP] = [["speed", 30]]
+
     def test_a_put_under_a_hold_waits_for_the_release(self):
         self.order(20, "safety", "put", 30)
         self.order(21, "normal", "release")
@@ -132,9 +143,30 @@ class Holds(Case):
     def test_a_masked_command_beside_another_change_fails_unless_it_may_go_under(self):
         self.story.note("interlocks", 1)
         self.order(20, "normal", "hold", 30, lasts=" under holds")
+        self.name_holder("k20", 50)
         self.breaks()
         self.order(21, "normal", "hold", 40)
+        self.name_holder("k21", 50)
         self.breaks("highest-hold-wins")
+
+    def test_a_masked_command_must_name_the_hold_that_stands(self):
+        self.story.note("interlocks", 1)
+        self.order(20, "normal", "hold", 30, lasts=" under holds")
+        self.breaks("highest-hold-wins")
+        self.name_holder("k20", 49)
+        self.breaks("highest-hold-wins")
+        self.name_holder("k20", 50)
+        self.breaks()
+
+    def test_each_hold_that_a_safety_put_ended_needs_its_alarm_and_no_other_has_one(self):
+        self.preempt()
+        alarm = {"kind": "hold-ended", "subject": PUMP, "text": "a safety put has ended the manual hold of client on speed"}
+        alarms = self.story.note("alarms", 200, building="a", alarms=[])["alarms"]
+        self.breaks("ended-holds-are-told")
+        alarms.append({**alarm, "count": 1})
+        self.breaks()
+        alarms[0]["count"] = 2
+        self.breaks("ended-holds-are-told")
 
     def test_a_safety_put_that_leaves_a_lesser_hold_fails(self):
         self.story.note("interlocks", 1)
@@ -143,12 +175,7 @@ class Holds(Case):
         self.breaks("highest-hold-wins")
 
     def test_only_a_safety_put_may_end_anothers_hold(self):
-        self.story.note("interlocks", 1)
-        self.order(20, "safety", "put", 30, moves_to=30)
-        self.story.body_of("k20")["ops"].append(
-            {"op": "release", "bag": PUMP, "tuple": ["speed"], "priority": "manual", "owner": "client", "preempts": True}
-        )
-        self.story.final[PUMP] = [["speed", 30]]
+        self.preempt()
         self.breaks()
         next(entry for entry in self.story.entries if entry.get("key") == "k20" and "lines" in entry)["priority"] = "manual"
         self.breaks("highest-hold-wins")
