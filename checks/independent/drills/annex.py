@@ -35,6 +35,13 @@ do
   put x/tally ("smoke", ?n + 1)
 end
 
+rule note-smoke
+when
+  rd any x/ward/det-* ("smoke", > 0)
+do
+  set x/desk ("smoke seen", true)
+end
+
 rule flag
 when
   rd x/desk ("flag", ?f)

@@ -5,11 +5,11 @@ import traceback
 
 from drive.node import Stuck
 
-from . import alarms, cluster, edits, holds, plant, rationing, requests
+from . import alarms, cluster, doubt, edits, holds, plant, rationing, requests
 
 NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE
 UNDER_FIRE = requests.DRILLS + NEED_VERSION_4
-UNDER_LOAD = holds.DRILLS + alarms.DRILLS + edits.DRILLS + plant.DRILLS + rationing.DRILLS + cluster.DRILLS
+UNDER_LOAD = holds.DRILLS + alarms.DRILLS + edits.DRILLS + plant.DRILLS + doubt.DRILLS + rationing.DRILLS + cluster.DRILLS
 LAST = cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
