@@ -14,7 +14,8 @@ from .plant import BOUND_S, STILL_S
 LOOK_EVERY_S = 0.1
 STALL_S = 3
 STALLS = 3
-READERS = 8
+READERS = 16
+REST_S = 0.3  # At most. Without it every reader would be waiting already when a stall begins.
 
 
 def alarm_life(desk):
@@ -106,13 +107,14 @@ def _watched(desk, building, words):
 
 
 def stalled_log(desk):
-    """All but the leader stop for a while, under clients that read a sensor as fast as they can."""
+    """All but the leader stop for a while, under clients that keep reading a sensor."""
     answers, stalls, is_over = [], [], False
 
     def read(priority):
         with desk.cluster.api(BOUND_S) as api:
             while not is_over:
                 answers.append((priority, desk.send(desk.request('rd x/lab/gauge ("pascal", _)', priority=priority), api)))
+                time.sleep(desk.random.uniform(0, REST_S))
 
     with ThreadPoolExecutor(READERS) as pool:
         readers = [pool.submit(read, priority) for priority in itertools.islice(itertools.cycle(("safety", "normal")), READERS)]

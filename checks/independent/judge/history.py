@@ -120,11 +120,12 @@ class History:
     def all(self, kind):
         return self._kinds[kind]
 
-    def as_all_show(self, ops):
-        """The ops as every coordinator of the run shows them. Before 0.4.0 none showed the terms of a hold."""
-        if not self.all("upgrade") and not self.all("cluster version"):
-            return ops
-        return [{name: value for name, value in op.items() if name not in ("priority", "owner", "for_ms")} for op in ops]
+    def are_same_ops(self, ops, others):
+        """Before 0.4.0 no coordinator showed the terms of a hold, so across an upgrade one side may lack them."""
+        terms = ("priority", "owner", "for_ms")
+        if (self.all("upgrade") or self.all("cluster version")) and not all(any("priority" in op for op in side) for side in (ops, others)):
+            ops, others = ([{name: value for name, value in op.items() if name not in terms} for op in side] for side in (ops, others))
+        return ops == others
 
     def need_end_of_load(self):
         if not self.all("load ended"):

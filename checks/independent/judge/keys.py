@@ -16,8 +16,8 @@ KEY_LIFE_S = 600
 OUTCOMES_KEPT = 4096
 
 
-def _gist(history, body):
-    return body["outcome"], body["txn"], body["reason"], body["bag"], history.as_all_show(body["ops"])
+def _agree(history, body, other):
+    return all(body[name] == other[name] for name in ("outcome", "txn", "reason", "bag")) and history.are_same_ops(body["ops"], other["ops"])
 
 
 def _is_remembered(history, answer):
@@ -44,9 +44,10 @@ def explicit_result(history):
 def same_answer(history):
     """A key has one answer, from every coordinator and in the stream, across every failure."""
     for key, reports in history.reports_by_key.items():
-        for report in reports[1:]:
-            if _gist(history, report["body"]) != _gist(history, reports[0]["body"]):
-                yield f"{key} was {reports[0]['body']} and then {report['body']}"
+        fullest = max((report["body"] for report in reports), key=lambda body: sum(map(len, body["ops"])), default=None)
+        for report in reports:
+            if not _agree(history, report["body"], fullest):
+                yield f"{key} was both {fullest} and {report['body']}"
                 break
     for answer in history.all("answer"):
         is_error = answer["status"] != 200 and answer["status"] not in NO_OUTCOME_YET

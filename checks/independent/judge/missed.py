@@ -44,8 +44,17 @@ def missed_is_true(history):
         elif (told := max(len(missed), alarms[rule])) > in_vain + blind:
             yield f"{rule} may have missed {told} matches, with {in_vain} samples that did not fire it and {blind} blind times"
         for body in doubtful:
-            if not (set(body.get("unheard", ())) <= {device} and (blind or history.all("outage"))):
+            if not _has_cause_for_doubt(history, body, device):
                 yield f"{body['txn']} may have missed a match, with {body.get('unheard')} unheard, and had no cause"
+
+
+def _has_cause_for_doubt(history, body, device):
+    """It names the sensor after a blind time or an outage. It names nobody only if the coordinators had an outage."""
+    told, unheard = moment(body["decided"]) + TIMER_SLACK_S, body.get("unheard", [])
+    outages = {outage["of"] for outage in history.all("outage") if outage["start"] <= told}
+    if not unheard:
+        return "coordinators" in outages
+    return unheard == [device] and bool(outages or any(t <= told for t in history.blind_times(device)))
 
 
 def _is_alarm(line):

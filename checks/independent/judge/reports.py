@@ -29,7 +29,7 @@ def true_history(history):
         listed = Counter(txn for txn, outcome, _ in past["decisions"] if outcome == "committed")
         for txn, outcome, ops in past["decisions"]:
             body = reported.get(txn) if txn else None
-            if (outcome, history.as_all_show(ops)) != (body["outcome"], history.as_all_show(body["ops"])) if body else outcome == "committed":
+            if outcome != body["outcome"] or not history.are_same_ops(ops, body["ops"]) if body else outcome == "committed":
                 yield f"history has {txn} as {outcome} {ops}; it was reported as {body}"
         for txn in (txn for txn, count in listed.items() if count > 1):
             yield f"history has {txn} {listed[txn]} times"

@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from .history import CLOCK_SLACK_S, TIMER_SLACK_S
 from .lines import LINE
+from .reports import open_alarms
 
 
 def once_a_match(history):
@@ -13,8 +14,12 @@ def once_a_match(history):
     A `safety` rule may commit again once for each time that its sensor was blind, if it says so and names that sensor.
     """
     for cause, commits in history.firings.items():
-        if sum(commit.unheard is None for commit in commits) > 1:
+        if any(commit.unheard is None for commit in sorted(commits, key=lambda commit: commit.decided)[1:]):
             yield f"{cause} fired {' and '.join(map(str, commits))}"
+    repeaters = {commits[0].rule for commits in history.firings.values() if len(commits) > 1}
+    for alarm in open_alarms(history):
+        if alarm["kind"] == "repeat" and alarm["subject"] not in repeaters:
+            yield f"no match of its rule committed twice, and there is the alarm {alarm}"
     by_rule = defaultdict(list)
     for commit in sorted(history.commits, key=lambda commit: commit.decided):
         by_rule[commit.rule].append(commit)

@@ -30,6 +30,18 @@ class Keys(Case):
         self.story.answer("fan", 20, {**self.story.body_of("fan"), "outcome": "aborted", "reason": "failover", "ops": []})
         self.breaks("same-answer")
 
+    def test_only_across_an_upgrade_may_an_answer_lack_the_terms_of_a_hold_and_none_may_have_others(self):
+        def tell(t, owner):
+            body = self.story.body_of("fan")
+            self.story.answer("fan", t, {**body, "ops": [{**op, "priority": "normal", "owner": owner} for op in body["ops"]]})
+
+        tell(20, "client:a")
+        self.breaks("same-answer")
+        self.story.note("cluster version", 10, version=4, old=[])
+        self.breaks()
+        tell(21, "client:b")
+        self.breaks("same-answer")
+
     def test_a_forgotten_key_fails(self):
         self.story.answer("fan", 19, {"error": "unavailable"}, how="look", status=503)
         self.breaks()

@@ -91,6 +91,32 @@ class Missed(Case):
         self.repeat(30)
         self.breaks("once-a-match")
 
+    def test_a_flagged_commit_excuses_no_plain_repeat_of_itself(self):
+        self.fired("safety")
+        self.story.device(20, CO2, "boot")
+        self.story.sense(20.5, CO2, "ppm", 1300)
+        self.story.fire("air", "flagged", 21, ("rd", CO2, "ppm", 1300), may_be_repeat=True, unheard=[CO2])
+        self.breaks()
+        self.story.fire("air", "plain", 22, ("rd", CO2, "ppm", 1300))
+        self.breaks("once-a-match")
+
+    def test_a_doubtful_miss_must_name_the_sensor(self):
+        self.fired("normal")
+        self.story.device(20, CO2, "boot")
+        self.story.fail("air", 21, "missed", may_have_missed=True, unheard=[])
+        self.breaks("missed-is-true")
+
+    def test_a_doubtful_miss_needs_its_cause_before_it(self):
+        self.fired("normal")
+        self.story.fail("air", 21, "missed", may_have_missed=True, unheard=[CO2])
+        self.story.device(40, CO2, "boot")
+        self.breaks("missed-is-true")
+
+    def test_a_repeat_alarm_needs_two_commits_of_one_reading(self):
+        self.fired("safety")
+        self.story.note("alarms", 200, building="a", alarms=[{"kind": "repeat", "subject": "air", "count": 1}])
+        self.breaks("once-a-match")
+
     def test_no_other_priority_may_repeat(self):
         self.fired("normal")
         self.story.device(20, CO2, "boot")
