@@ -76,6 +76,23 @@ class RestoredRulesTest {
         assertThat(shop.alarms("b1")).doesNotContain("missed");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/co2 (\"ppm\", > 1000)", "b1/notes (7)", "b1/fan (\"speed\", 7)"})
+    void aRuleThatFollowsAnotherBuildingHasMissedNothingByARestore(String farLine) {
+        String rule = "rule far; priority safety; when; rd b2/notes (1); rd %s; do; put b2/notes (2); end\n";
+        shop.apply(shop.edited("rule purge\n", rule.formatted(farLine) + "rule purge\n"));
+        shop.commit("put b2/notes (1)");
+        shop.commit("put b1/notes (1)");
+        shop.pass(5);
+
+        shop.restore(shop.backUp());
+        shop.resume();
+        shop.pass(30);
+
+        assertThat(shop.alarms("b1")).doesNotContain("missed");
+        assertThat(shop.alarms("b2")).doesNotContain("missed");
+    }
+
     @Test
     void aRunningClusterHasMissedNoMomentThatItFired() {
         shop.apply(daily(9, "UTC"));

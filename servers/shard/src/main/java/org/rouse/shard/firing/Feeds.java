@@ -91,7 +91,7 @@ public final class Feeds {
             send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), answers);
         }
         if (changes == null || follow.getWhole()) {
-            sendWhole(follower, follow.getBagsList(), changes == null);
+            sendWhole(follower, follow, changes == null);
         } else if (follow.hasWanted()) {
             paging.cut(follow.getWanted())
                     .ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), PeerMessage.newBuilder()));
@@ -99,17 +99,20 @@ public final class Feeds {
         tellShown(follower, follow.getAwaitedList());
     }
 
-    private void sendWhole(String follower, List<String> bags, boolean followsGap) {
+    private void sendWhole(String follower, Follow follow, boolean followsGap) {
         Shelves shelves = tenure.state().shelves();
         Feed.Builder feed = Feed.newBuilder().setWhole(true);
         long roomBytes = Shelves.MOST_WHOLE_BYTES;
-        for (String bag : bags) {
+        for (String bag : follow.getBagsList()) {
             long bytes = tenure.plan().stores().contains(bag) ? shelves.heapBytes(bag) : 0;
             boolean fits = bytes <= roomBytes;
             roomBytes -= fits ? bytes : 0;
             feed.addChanges((fits ? tenure.state().heard().whole(bag) : Shelves.paged(bag)).setFollowsGap(followsGap));
         }
-        send(follower, feed, PeerMessage.newBuilder());
+        List<String> withoutNews = follow.getBagsList().stream()
+                .filter(bag -> !shelves.feed().hasNewsAfter(follow.getCursor(), bag))
+                .toList();
+        send(follower, feed, PeerMessage.newBuilder().addAllWithoutNews(withoutNews));
     }
 
     /** Only a leader whose barrier commits knows that it is prepared for none of them. */
@@ -131,14 +134,15 @@ public final class Feeds {
     }
 
     public void feed(String building, PeerMessage message) {
-        take(building, message.getFeed(), message.getSetOffList());
+        take(building, message);
         if (tenure.state().followedTo(building) >= message.getFeed().getCursor()) {
             firings.watermarks.fed(
                     building, sentAtUs(building, message.getFeed().getSentSteadyUs()), message.getWatermarksList());
         }
     }
 
-    private void take(String building, Feed feed, List<SetOff> setOffs) {
+    private void take(String building, PeerMessage message) {
+        Feed feed = message.getFeed();
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
         if (feed.hasPage()) {
@@ -150,7 +154,7 @@ public final class Feeds {
             boolean skips =
                     feed.getCursor() > cursor && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
             if (skips && cursor > 0) {
-                firings.lostTrackOf(building);
+                firings.lostTrackOf(building, Set.copyOf(message.getWithoutNewsList()));
             }
             if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
                 // With no change passed over, a large bag that it already has need not be fetched again.
@@ -185,7 +189,7 @@ public final class Feeds {
                 }
             }
             for (Feed.Builder fact : facts.values()) {
-                for (SetOff setOff : setOffs) {
+                for (SetOff setOff : message.getSetOffList()) {
                     fact.getChangesList().stream()
                             .filter(change -> change.getBag().equals(setOff.getBag()))
                             .forEach(change -> firings.setOffByFeed(change, setOff));

@@ -260,11 +260,13 @@ public final class Firings {
     }
 
     /** Changes to that building's bags have been passed over, so nobody can tell which matches they made. */
-    void lostTrackOf(String building) {
+    void lostTrackOf(String building, Set<String> unchanged) {
         Set<String> bags = tenure.plan().imported().getOrDefault(building, Set.of());
         for (Trigger trigger : triggers.values()) {
-            List<String> lost =
-                    trigger.watched.stream().filter(bags::contains).sorted().toList();
+            List<String> lost = trigger.watched.stream()
+                    .filter(bag -> bags.contains(bag) && !unchanged.contains(bag))
+                    .sorted()
+                    .toList();
             if (!lost.isEmpty()) {
                 failures.mayHaveMissed(trigger.rule, "it fell too far behind the changes in " + building, lost, true);
             }

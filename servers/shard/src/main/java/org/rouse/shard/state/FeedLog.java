@@ -3,6 +3,8 @@ package org.rouse.shard.state;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.StateImage;
@@ -19,6 +21,10 @@ public final class FeedLog {
     private long cursor;
     private long keptBytes;
     private long takenUs;
+    /** The cursor of each bag's last change that no new epoch or restore made. */
+    private final Map<String, Long> lastNews = new TreeMap<>();
+    /** Any bag may have had news up to this cursor, since none is noted before cluster version 4. */
+    private long unnotedUntil;
 
     public long cursor() {
         return cursor;
@@ -38,6 +44,11 @@ public final class FeedLog {
         return firstKnown == from + 1 ? List.copyOf(found) : null;
     }
 
+    /** Whether a follower that goes from this cursor straight to the present may pass over a match on the bag. */
+    public boolean hasNewsAfter(long from, String bag) {
+        return from < lastNews.getOrDefault(bag, unnotedUntil);
+    }
+
     void add(String bag, BagChange.Builder change) {
         keep(change.setCursor(cursor + 1).setBag(bag).setTakenSteadyUs(takenUs).build());
     }
@@ -47,18 +58,30 @@ public final class FeedLog {
         takenUs = steadyUs;
     }
 
-    void endFact() {
+    void endFact(boolean isNews) {
         takenUs = 0;
         if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {
             return;
         }
         cursor++;
+        for (Iterator<BagChange> newest = changes.descendingIterator(); isNews && newest.hasNext(); ) {
+            BagChange change = newest.next();
+            if (change.getCursor() < cursor) {
+                break;
+            }
+            lastNews.put(change.getBag(), cursor);
+        }
         while (changes.size() > MOST_CHANGES || keptBytes > MOST_BYTES) {
             long oldest = changes.getFirst().getCursor();
             while (!changes.isEmpty() && changes.getFirst().getCursor() == oldest) {
                 keptBytes -= changes.removeFirst().getSerializedSize();
             }
         }
+    }
+
+    void forgetNews() {
+        lastNews.clear();
+        unnotedUntil = cursor;
     }
 
     /** Leaves every follower too far behind, so that each takes its bags whole. */
@@ -69,12 +92,15 @@ public final class FeedLog {
     }
 
     void writeTo(StateImage.Builder image) {
-        image.addAllFeed(changes).setFeedCursor(cursor);
+        image.addAllFeed(changes).setFeedCursor(cursor).setFeedNewsSpan(cursor - unnotedUntil);
+        lastNews.forEach((bag, at) -> image.addFeedNewsBuilder().setBag(bag).setCursor(at));
     }
 
     void readFrom(StateImage image) {
         image.getFeedList().forEach(this::keep);
         cursor = image.getFeedCursor();
+        unnotedUntil = cursor - image.getFeedNewsSpan();
+        image.getFeedNewsList().forEach(news -> lastNews.put(news.getBag(), news.getCursor()));
     }
 
     private void keep(BagChange change) {

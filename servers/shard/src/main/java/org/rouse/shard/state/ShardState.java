@@ -188,10 +188,13 @@ public final class ShardState {
         }
         shelves.changed().forEach(heard::changed);
         heard.endFact();
-        shelves.endFact(bag -> {
+        shelves.endFact(!fact.hasMending(), bag -> {
             notes.changed(bag, fact);
             listener.bagChanged(bag);
         });
+        if (factVersion < 4) {
+            shelves.feed().forgetNews();
+        }
         staged.endFact(listener::stagesChanged);
     }
 

@@ -194,8 +194,8 @@ public final class Shelves implements Bags {
     }
 
     /** Ends a fact, and names the bags that it changed. */
-    void endFact(Consumer<String> onChange) {
-        feed.endFact();
+    void endFact(boolean isNews, Consumer<String> onChange) {
+        feed.endFact(isNews);
         changed.forEach(onChange);
         if (changed.size() > FEW_BAGS) {
             // Clearing a set takes as long as its table is large, and that never shrinks.
