@@ -10,6 +10,7 @@ from collections import defaultdict
 
 from campus import until
 
+CLUSTER_VERSION = 4
 FRAME = struct.Struct(">BHI")
 STAMP = struct.Struct(">iiqqH")
 ODD_NUMBERS = [0, 1, 2, 3, 255, 256, (1 << 31) - 1, 1 << 31, (1 << 32) - 1, 1 << 40, (1 << 63) - 1, 1 << 63, (1 << 64) - 1]
@@ -94,7 +95,7 @@ class LyingGateway:
 
     def tell(self, items=(), header=b""):
         self.batch += 1
-        self.send(self.leader, f"cells/{self.building}", encode({1: self.cell, 5: self.batch, 8: self.leader_us})
+        self.send(self.leader, f"cells/{self.building}", encode({1: self.cell, 5: self.batch, 8: self.leader_us, 10: CLUSTER_VERSION})
                   + fixed(2, self.boot) + fixed(4, self.session) + header + b"".join(items))
 
     def listen(self):
