@@ -15,4 +15,4 @@ no fact's effect. Their leader expires the events that nobody has timed with fac
 **Cost.** If the lead then goes to a node on 0.2.0 before such a device is heard, its events are not aged by that outage. What a leader on 0.2.0 does is in
 [old-bugs-last-through-an-upgrade](bug-old-bugs-last-through-an-upgrade.md).
 
-**Tests.** `ReplayedHoldTest.norDoesOneInTheMiddleOfAnUpgrade`, `MidUpgradeTest`.
+**Tests.** `ReplayedHoldTest.norDoesOneInTheMiddleOfAnUpgrade`, `MidUpgradeTest`. Both went when upgrades came to [roll only from 0.3.0](rolling-only-from-0.3.0.md).

@@ -1,7 +1,7 @@
 # Holds, and all or nothing in the plant
 
 **Problem.** With the fan held at 0, the README's rule committed and the dampers opened. Every check passed, because the checks judged tuples, and the fan's tuple had
-changed. A `manual` hold also masked a `safety` `put` in silence. The script of [held-fan-open-dampers](bug-held-fan-open-dampers.md) showed the first in both one stage and two.
+changed. A `manual` hold also masked a `safety` `put` in silence. [A trial](bug-held-fan-open-dampers.md) showed the first in both one stage and two.
 
 **The check.** `whole-in-the-plant` replays each device's own lines, and asks what is on top once a part is applied. It takes "changes anything else" from the commit's ops and
 `under holds` from the rule's text, and shares no code with the shard's `Interlock`. The soak draws the word, and a family of rules that hold one of two outputs which others command together.
