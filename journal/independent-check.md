@@ -113,6 +113,33 @@ own log with the *readings* that the commits record, not with their commands.
 In a run of CI's size, 118 of 349 such firings committed a reading that was sensed after they began, so the path is well used. With firmware that
 was made to ignore the newer value, the judge found 74 violations in 118 firings. `exactly-its-part` and `act-only-after-commit` failed too.
 
+## The runs for 0.4.0
+
+The check gained rows P118 to P132. Their load is in drills on the two extra buildings, since a new kind of request in the main load would change what every seed draws.
+Three have judges of their own, as their right answer depends on timing: `held-together`, `alarms-have-one-truth` and `stale-votes-are-told`. `ended-holds-are-told`, and the holder in each answer, are judged on the main load.
+
+One run a row, on 7 cores that were shared, at load averages of 50 to 98. "Small" is `--cells 4 --firings 6`. No run missed a time bound.
+
+| product | options | result |
+|---|---|---|
+| a7940f48 | As in `.ci/run`, seed 1 | 44 passed |
+| a7940f48 | Small, `--seed 61001 --seconds 60 --clients 6 --lasting`, ten of the new drills | 57 passed |
+| The derived match, just before bbaf5cf7 | Small, `--seed 61002 --seconds 45 --clients 12 --upgrade-from` 0.3.0 `--mixed` | 42 passed, 3 failed: `missed-is-true`, `same-answer`, `true-history` |
+| 6a551d73 | Small, `--seed 61003 --seconds 70 --clients 8 --drills --clocks` | 93 passed, 2 failed: `missed-is-true`, `doubt-is-told` |
+| With the first try at a mend | Small, `--seed 61004 --seconds 15 --clients 6 --lasting --drills dead-detector stalled-log missed-alarm-line` | 49 passed, 1 failed: `missed-is-true` |
+| The same | As in `.ci/run`, seed 1 | 44 passed, 1 failed: `missed-is-true` |
+| With the mend, before it became 1ef7b0d8 | As in `.ci/run`, seed 1 | 45 passed |
+| The same | Seed 61002 as above | 45 passed |
+
+- Each failure of `missed-is-true` was [restore-doubts-far-rules](bug-restore-doubts-far-rules.md).
+- `same-answer` and `true-history` failed because a coordinator of 0.3.0 does not show a hold's priority, owner and length. Across an upgrade one side may now lack those three. Where both have them they must agree.
+- `doubt-is-told` failed because the drill let the second detector see smoke a moment after the first had voted. A gateway answers for a device for a second after it has heard it, so the match went on, and the manual did not say so.
+  It does now, and the drill waits 3 s. The shard's code was read for that cause, and the drill then passed; the first second was not tried again.
+- The first `stalled-log` caught a commit inside only one of its three stalls, as all its readers were already waiting when the others began. They now rest between requests.
+
+The judges of doubt were reviewed against the policy, and were too lenient in three ways, each of which now has a bad history in the tests. A flagged commit excused a plain repeat of itself. A doubtful miss could name nobody, or come before its cause.
+A false `repeat` alarm passed. They still count blind times for each rule, and do not pair a doubtful miss with its own one.
+
 ## The runs for 0.3.0
 
 Every run that was made to check the promises, in order, on a busy machine. CI stands for `--seconds 25 --cells 4 --firings 6 --clients 12`. Some of the commits have since been rebased.
