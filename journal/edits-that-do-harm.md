@@ -31,7 +31,7 @@ A node of 0.3.0 rejects the flags' fields, so the client then sends the request 
 | A second store for such tuples | New code in snapshots, reads and takes. |
 | **The shard adds a store bag to the plan that it logs** | Chosen (`KeptBags`). Snapshots, `rd` and `get` work on it as they are. A store bag stays under its name, so nothing is copied and a rollback finds it full. |
 
-The catalog logs with each plan the bags that its author agreed to drop, and not those to keep. So a shard that skips a version errs towards keeping. What is left: a restore passes over a kept bag, as over any that the site lacks.
+The catalog logs with each plan the bags that its author agreed to drop, and not those to keep. So a shard that skips a version errs towards keeping. A backup marks a kept bag, and a restore adds it to the plan. Without the mark, every backup with such a bag was refused as not fitting its site.
 
 **Renaming a disabled rule.** Trying these edits on real processes showed that `rule leak` renamed to `rule gasleak` fired at once though it was disabled. `RuleMoves` now takes a new rule with the same zone and lines for the heir of one that goes.
 A rule that changes both its name and its lines is a new one, and `plan` lists it if it would fire.

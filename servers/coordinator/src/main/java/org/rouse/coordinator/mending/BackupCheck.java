@@ -46,6 +46,7 @@ final class BackupCheck {
     private final Map<String, LongStream.Builder> idsByBag = new HashMap<>();
 
     private final Map<String, Long> tupleBytesByBuilding = new HashMap<>();
+    private final Set<String> keptBags = new HashSet<>();
     private final long heapBytes;
     private long notedBytes;
 
@@ -63,6 +64,9 @@ final class BackupCheck {
         try {
             for (StorePage.Bag bag : page.getBagsList()) {
                 require(Names.building(bag.getName()).equals(page.getBuilding()), "a bag is in the wrong building");
+                if (bag.getKept()) {
+                    keptBags.add(bag.getName());
+                }
                 long bytes = note(bag.getName(), bag.getEntriesList());
                 requireRoom(tupleBytesByBuilding.merge(page.getBuilding(), bytes, Long::sum) <= heapBytes, heapBytes);
             }
@@ -86,7 +90,7 @@ final class BackupCheck {
             backup.getBuildingsList().forEach(image -> check(image, site));
             require(
                     Stream.concat(
-                                    site.bags().stream().map(StoreBag::name),
+                                    Stream.concat(site.bags().stream().map(StoreBag::name), keptBags.stream()),
                                     site.devices().stream().map(SiteDevice::name))
                             .collect(Collectors.toSet())
                             .equals(idsByBag.keySet()),

@@ -3,6 +3,7 @@ package org.rouse.shard.mending;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.StorePage;
@@ -20,6 +21,7 @@ final class FrozenStores {
 
     private final String building;
     private final List<Map.Entry<String, List<Entry>>> bags;
+    private final Set<String> kept;
     private final List<Iterator<Decided>> answers;
     private final UnappliedParts unapplied;
     private final UnfinishedParts unfinished;
@@ -33,6 +35,7 @@ final class FrozenStores {
         this.answers = answers;
         this.building = building;
         this.bags = List.copyOf(saved.stores().entrySet());
+        kept = saved.kept();
         unfinished = saved.unfinished();
         latest = next(0);
     }
@@ -51,7 +54,8 @@ final class FrozenStores {
         while (bag < bags.size() && bytes < PAGE_BYTES) {
             String name = bags.get(bag).getKey();
             List<Entry> entries = bags.get(bag).getValue();
-            StorePage.Bag.Builder share = StorePage.Bag.newBuilder().setName(name);
+            StorePage.Bag.Builder share =
+                    StorePage.Bag.newBuilder().setName(name).setKept(kept.contains(name));
             bytes += name.length();
             while (position < entries.size() && bytes < PAGE_BYTES) {
                 EntryData entry = Protos.data(entries.get(position++));

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Prepared;
@@ -30,7 +32,8 @@ public final class BuildingMoment {
     /** A store bag may be too large to index again, so what is taken from it is only noted. */
     private final Map<String, Set<Long>> taken = new HashMap<>();
 
-    public record Saved(BuildingImage image, Map<String, List<Entry>> stores, UnfinishedParts unfinished) {}
+    public record Saved(
+            BuildingImage image, Map<String, List<Entry>> stores, Set<String> kept, UnfinishedParts unfinished) {}
 
     public BuildingMoment(ShardState state, long term, long steadyUs) {
         this.steadyUs = steadyUs;
@@ -73,8 +76,12 @@ public final class BuildingMoment {
         owed.forEach(part -> carryOut(later, part, storeIds));
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shelves.entries(bag)));
+        Set<String> kept = later.plan.source().getBagsList().stream()
+                .filter(StoreBagSpec::getKept)
+                .map(StoreBagSpec::getName)
+                .collect(Collectors.toSet());
         return new Saved(
-                BuildingImages.of(later, steadyUs).setOversight(oversight).build(), stores, unfinished);
+                BuildingImages.of(later, steadyUs).setOversight(oversight).build(), stores, kept, unfinished);
     }
 
     private void carryOut(ShardState later, StagedPart part, LongSupplier storeIds) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Pause;
@@ -167,6 +168,9 @@ final class MendingFacts {
             return;
         }
         for (StorePage.Bag bag : page.getBagsList()) {
+            if (bag.getKept()) {
+                makeRoomFor(state, bag.getName());
+            }
             if (state.plan.stores().contains(bag.getName())) {
                 for (EntryData entry : bag.getEntriesList()) {
                     // An apply between two pages may have made the bag afresh, with tuples of its own.
@@ -177,6 +181,15 @@ final class MendingFacts {
         }
         page.getAnswersList().forEach(state.unapplied::restore);
         state.epoch = state.epoch.withPagesLoaded(page.getNumber() + 1);
+    }
+
+    /** The site's files lack a bag that was kept, so their plan does too. */
+    private static void makeRoomFor(ShardState state, String kept) {
+        if (state.plan.source().getVersion() > 0 && state.shelves.bag(kept) == null) {
+            BuildingPlan.Builder plan = state.plan.source().toBuilder();
+            plan.addBagsBuilder().setName(kept).setKept(true);
+            Installation.install(state, new Plan(plan.build(), state.plan.rules()), false);
+        }
     }
 
     private static void load(ShardState state, BuildingImage image, long steadyUs) {
