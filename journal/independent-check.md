@@ -118,7 +118,7 @@ was made to ignore the newer value, the judge found 74 violations in 118 firings
 The check gained rows P118 to P132. Their load is in drills on the two extra buildings, since a new kind of request in the main load would change what every seed draws.
 Three have judges of their own, as their right answer depends on timing: `held-together`, `alarms-have-one-truth` and `stale-votes-are-told`. `ended-holds-are-told`, and the holder in each answer, are judged on the main load.
 
-One run a row, on 7 cores that were shared, at load averages of 50 to 98. "Small" is `--cells 4 --firings 6`. No run missed a time bound.
+One run a row, on 7 cores that were shared, at load averages of 45 to 118. "Small" is `--cells 4 --firings 6`. No run missed the bound on actions or on locks.
 
 | product | options | result |
 |---|---|---|
@@ -130,7 +130,13 @@ One run a row, on 7 cores that were shared, at load averages of 50 to 98. "Small
 | The same | As in `.ci/run`, seed 1 | 44 passed, 1 failed: `missed-is-true` |
 | With the mend, before it became 1ef7b0d8 | As in `.ci/run`, seed 1 | 45 passed |
 | The same | Seed 61002 as above | 45 passed |
+| 1ef7b0d8 | Small, `--seed 61005 --seconds 60 --clients 8 --clocks --lasting`, seven of the new drills | 55 passed |
+| 1ef7b0d8 | Small, `--seed 61006 --coordinators 5 --every-fault --seconds 40 --clients 12` | 44 passed, 1 failed: `keeps-serving` |
+| 1ef7b0d8 | The same again, to tell a starved host from a fault | 45 passed |
+| 0.3.0, to see the new drills fail | Small, `--seed 61007 --seconds 3 --no-blackouts --clients 4 --lasting --drills rule-under-a-hold late-pump harm-by-consent missed-alarm-line` | 46 passed, 5 failed: `whole-in-the-plant`, `held-together`, `harmful-edit-is-refused`, `missed-alarm-is-raised`, `drills-finish` |
 
+- In the first run of seed 61006, 23 of 29 presses were in time under `cut`, and 17 of 26 under `slow`. Two more clusters and a compiler shared its cores, and 1,925 firings aborted for a change of leader.
+  With one compiler and, briefly, one other cluster beside it, that was 96. So want of processor time is the likely cause. Rules with `then` waited up to 25 s, which was not traced, and the first run stays failed.
 - Each failure of `missed-is-true` was [restore-doubts-far-rules](bug-restore-doubts-far-rules.md).
 - `same-answer` and `true-history` failed because a coordinator of 0.3.0 does not show a hold's priority, owner and length. Across an upgrade one side may now lack those three. Where both have them they must agree.
 - `doubt-is-told` failed because the drill let the second detector see smoke a moment after the first had voted. A gateway answers for a device for a second after it has heard it, so the match went on, and the manual did not say so.
