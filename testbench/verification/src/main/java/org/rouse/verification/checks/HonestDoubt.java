@@ -1,6 +1,7 @@
 package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
@@ -40,11 +41,16 @@ final class HonestDoubt {
     private final Findings findings;
     private final JudgedRoom room;
     private final Spans nodeFaults;
+    private final Set<String> overflowed;
 
     private HonestDoubt(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         room = new JudgedRoom(history);
+        overflowed = new KnownAlarms(history)
+                .ofKind("overflow").keySet().stream()
+                        .map(KnownAlarms.Alarm::subject)
+                        .collect(toSet());
         nodeFaults = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));
     }
 
@@ -124,7 +130,7 @@ final class HonestDoubt {
                 .reduce(recentUs, Math::min);
     }
 
-    /** A path that loses frames, or a device that cannot be woken, can keep a shard waiting at any time. */
+    /** A path that loses frames, or a device that cannot be woken, can keep a shard waiting at any time. One that overflowed has passed readings over. */
     private boolean wasUnheard(String bag, long fromUs, long untilUs) {
         long sinceUs = fromUs - RuleWatch.HEARD_WITHIN_US;
         DeviceHistory device = history.device(bag);
@@ -134,6 +140,7 @@ final class HonestDoubt {
                     || history.scenario().settings().wire().loss() > 0;
         }
         return history.scenario().link(bag).loss() > 0
+                || overflowed.contains(bag)
                 || !device.spec().onDemand()
                 || history.record().run().protocol().equals("textbook")
                 || history.outages()
