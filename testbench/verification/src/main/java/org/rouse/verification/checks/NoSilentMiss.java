@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
+import org.rouse.record.FaultLine;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -86,6 +87,10 @@ final class NoSilentMiss {
                 && !alarmed.contains(rule.name())
                 && !(match.kind() == UnservedMatches.Kind.ENDED_UNSEEN && blocked.contains(rule.name()))
                 && match.recordedByUs() < history.closingUs()
-                && (alarms.answered(attempt.home()) || !history.hadFaults());
+                && (alarms.answered(attempt.home()) || !leadersFailed());
+    }
+
+    private boolean leadersFailed() {
+        return history.record().faults().stream().anyMatch(fault -> fault.target() == FaultLine.Target.COORDINATOR);
     }
 }
