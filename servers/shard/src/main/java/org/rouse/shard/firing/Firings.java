@@ -79,7 +79,7 @@ public final class Firings {
             }
             bagChanged(bag, changedUs);
             tenure.agenda().matchNow();
-        });
+        }, watermarks::gapInPause);
     }
 
     /** A paused shard logs no sample, but its rules must not miss one in silence. Gives the number up to which all have been seen. */

@@ -109,7 +109,7 @@ final class Takeovers {
         return hasShrunk;
     }
 
-    /** The bags of the unheard alternatives that may have filled every break between these two times. */
+    /** The bags of the unheard alternatives that may have filled every break between these two times. No more are named once those before will do. */
     List<String> mayHaveBridged(long fromUs, long untilUs) {
         Set<String> unheard = new TreeSet<>();
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
@@ -117,6 +117,9 @@ final class Takeovers {
                 Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
                 if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
+                }
+                if (timeline.truth.mayHold(atUs, isUnknown.and(track -> unheard.contains(track.bag())))) {
+                    continue;
                 }
                 alternatives.stream()
                         .filter(track -> isUnknown.test(track) && !track.mayHold(track.at(atUs)))

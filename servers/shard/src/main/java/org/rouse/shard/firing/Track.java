@@ -270,7 +270,8 @@ final class Track {
 
     /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
     private int countGaps(boolean withUnfollowed) {
-        return tenure.state()
+        int unloggedGaps = mayComeLate ? watermarks.gapsInPauses(bag()) : 0;
+        return unloggedGaps + tenure.state()
                 .shelves()
                 .gaps(
                         bag(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -39,6 +40,7 @@ final class UnloggedBags implements Bags {
 
     private final Tenure tenure;
     private final BiConsumer<String, @Nullable Long> onChange;
+    private final Consumer<String> onGap;
     private final Map<String, Said> devices = new HashMap<>();
 
     /** {@code entry} is null for a sensor without a reading. */
@@ -60,14 +62,15 @@ final class UnloggedBags implements Bags {
         Entry event;
     }
 
-    UnloggedBags(Tenure tenure, BiConsumer<String, @Nullable Long> onChange) {
+    UnloggedBags(Tenure tenure, BiConsumer<String, @Nullable Long> onChange, Consumer<String> onGap) {
+        this.onGap = onGap;
         this.tenure = tenure;
         this.onChange = onChange;
     }
 
     /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
     static Bags asLastHeard(Tenure tenure) {
-        return new UnloggedBags(tenure, (bag, changedUs) -> {});
+        return new UnloggedBags(tenure, (bag, changedUs) -> {}, bag -> {});
     }
 
     /** Gives the number up to which it has had all the device's samples. */
@@ -91,7 +94,13 @@ final class UnloggedBags implements Bags {
             said.isInStep = true;
         }
         if (isNew) {
+            if (Watermarks.followsGap(sample)) {
+                onGap.accept(device.getName());
+            }
             show(device, said, sample);
+            if (sample.getKind() == Sample.Kind.BOOT) {
+                onChange.accept(device.getName(), takenUs(sample));
+            }
             if (sample.getKind() == Sample.Kind.OVERFLOW) {
                 raiseOverflow(device.getName());
             }
@@ -177,7 +186,7 @@ final class UnloggedBags implements Bags {
                         DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + sample.getNumber()),
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
-        Long takenUs = sample.hasAgeMs() ? Long.valueOf(tenure.steadyUs() - sample.getAgeMs() * 1000) : null;
+        Long takenUs = takenUs(sample);
         if (point.getRole() == PointSpec.Role.EVENT) {
             said.event = entry;
             onChange.accept(device.getName(), takenUs);
@@ -191,6 +200,10 @@ final class UnloggedBags implements Bags {
                 onChange.accept(device.getName(), takenUs);
             }
         }
+    }
+
+    private @Nullable Long takenUs(Sample sample) {
+        return sample.hasAgeMs() ? Long.valueOf(tenure.steadyUs() - sample.getAgeMs() * 1000) : null;
     }
 
     @Override

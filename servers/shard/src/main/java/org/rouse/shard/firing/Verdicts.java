@@ -1,6 +1,8 @@
 package org.rouse.shard.firing;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -34,6 +36,9 @@ final class Verdicts {
 
     /** When the match began that stood at the first review, of which that speaks. */
     private final long firstBeganUs;
+
+    /** For each line, the late step that last got a record while it still held. Its end needs no other. */
+    private final Map<Track, Long> judgedStartsUs = new HashMap<>(0);
 
     private boolean isFinal;
 
@@ -70,6 +75,11 @@ final class Verdicts {
                 neededUs = Math.min(neededUs, gap.atUs());
             }
         }
+        for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
+            if (!judgeLateStart(track)) {
+                neededUs = Math.min(neededUs, track.last().atUs() - 1);
+            }
+        }
         for (Takeover takeover : takeovers.open()) {
             if (!judge(takeover)) {
                 neededUs = Math.min(neededUs, takeover.atUs() - 1);
@@ -89,20 +99,54 @@ final class Verdicts {
         for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
             if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
                 if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
-                    failures.mayHaveMissed(
-                            rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+                    cameTooLate(track);
                 }
             }
         }
+    }
+
+    private void cameTooLate(Track track) {
+        failures.mayHaveMissed(
+                rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+    }
+
+    /** A line that still holds may have begun to in time for a match that the others have ended and forgotten. False while it waits. */
+    private boolean judgeLateStart(Track track) {
+        long fromUs = track.last().atUs();
+        if (track.steps().size() < 2
+                || !track.mayHold(track.last())
+                || track.mayHold(track.at(fromUs - 1))
+                || timeline.matchAt(fromUs) != null
+                || isJudged(track, fromUs)) {
+            return true;
+        }
+        Predicate<Track> isForgotten = forgottenBeside(track, fromUs + Math.max(dwellUs, timeline.blurUs(fromUs)));
+        if (timeline.tracks.stream().noneMatch(isForgotten) || !timeline.truth.mayHold(fromUs, isForgotten)) {
+            return true;
+        }
+        if (track.isUnheardAt(fromUs + dwellUs) && !isFinal && inquiries.awaitsVerdict(fromUs, List.of(track.bag()))) {
+            return false;
+        }
+        judgedStartsUs.put(track, fromUs);
+        cameTooLate(track);
+        return true;
+    }
+
+    private boolean isJudged(Track track, long startUs) {
+        return Objects.equals(judgedStartsUs.get(track), startUs);
+    }
+
+    private static Predicate<Track> forgottenBeside(Track track, long atUs) {
+        return other -> !other.bag().equals(track.bag()) && other.isForgottenAt(atUs);
     }
 
     private boolean heldWhileOthersAreForgotten(Track track) {
         Step ended = track.steps().get(track.steps().size() - 2);
         long fromUs = ended.atUs();
         long untilUs = track.last().atUs();
-        Predicate<Track> isForgotten =
-                other -> !other.bag().equals(track.bag()) && other.isForgottenAt(fromUs + timeline.blurUs(fromUs));
+        Predicate<Track> isForgotten = forgottenBeside(track, fromUs + timeline.blurUs(fromUs));
         return untilUs - fromUs >= dwellUs
+                && !isJudged(track, fromUs)
                 && track.mayHold(ended)
                 && timeline.tracks.stream().anyMatch(isForgotten)
                 && timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
@@ -162,11 +206,12 @@ final class Verdicts {
         boolean needsRecord = !history.wasAttempted(match);
         if (needsRecord || failures.callsAPerson(rule)) {
             boolean isSure = isSure(match);
-            List<String> unheard = isSure ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
+            List<String> unheard =
+                    isSure && surelyBegan(match) ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
             if (!unheard.isEmpty() && !isFinal && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
                 return false;
             }
-            if (!unheard.isEmpty()) {
+            if (!isSure && !unheard.isEmpty()) {
                 failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
             } else if (isShortByTheDate(match)) {
                 failures.mayHaveMissed(
@@ -196,6 +241,13 @@ final class Verdicts {
         return isSurelyBounded(match, match.beginUs() - 1)
                 && isSurelyBounded(match, match.endUs())
                 && surelyLasted(match);
+    }
+
+    /** A settled match is named by its beginning. If a late step moved that, the rest would pass for another match. */
+    private boolean surelyBegan(Match match) {
+        return timeline.tracks.isEmpty()
+                || timeline.isOnOneBag
+                || timeline.truth.holds(match.beginUs(), track -> track.isUnheardAt(match.beginUs()));
     }
 
     /** Whether no late step can join the match to another at this time, which is just outside it. */
@@ -230,6 +282,7 @@ final class Verdicts {
 
         long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
         return step.isUnobserved()
+                || track.isBlindAt(atUs)
                 || (!timeline.isOnOneBag
                         && (step.isGuess()
                                 || (track.isForgottenAt(fromUs)

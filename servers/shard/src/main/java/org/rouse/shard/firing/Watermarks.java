@@ -38,6 +38,7 @@ public final class Watermarks {
     private final Cells cells;
     private final Map<String, Hearing> hearings = new HashMap<>();
     private final Map<String, Long> fedUs = new HashMap<>();
+    private final Map<String, Integer> gapsInPauses = new HashMap<>();
     private final Set<String> askedAbroad = new TreeSet<>();
 
     private final Set<Inquiries> waiting = new LinkedHashSet<>();
@@ -91,8 +92,7 @@ public final class Watermarks {
             Sample sample = item.getSample();
             Hearing hearing = hearing(device.getName());
             // Between the two ends of an overflow the device is heard, and passes readings over all the same.
-            boolean followsGap = sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
-            hearing.beforeGapUs = followsGap ? of(device.getName()) : Track.EVER_US;
+            hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : Track.EVER_US;
             if (sample.hasAfterPreviousMs()
                     || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
                     || sample.getNumber()
@@ -123,6 +123,21 @@ public final class Watermarks {
     void heardInPause(String device, long takenUs) {
         Hearing hearing = hearing(device);
         hearing.untilUs = Math.max(hearing.untilUs, takenUs);
+    }
+
+    /** A paused shard has heard that the device was blind since its last sample. Call it before that moves the watermark. */
+    void gapInPause(String device) {
+        hearing(device).beforeGapUs = of(device);
+        gapsInPauses.merge(device, 1, Integer::sum);
+    }
+
+    /** How many blind times of the bag this leader has heard of and not logged. */
+    int gapsInPauses(String bag) {
+        return gapsInPauses.getOrDefault(bag, 0);
+    }
+
+    static boolean followsGap(Sample sample) {
+        return sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
     }
 
     /** Whether anything is known to be wrong with the way to the bag. */
