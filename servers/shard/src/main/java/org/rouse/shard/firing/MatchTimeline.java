@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -48,6 +50,9 @@ final class MatchTimeline {
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
     private final NavigableSet<Long> cuts = new TreeSet<>();
+
+    /** For each step that had to be put after a guessed one, its own time. That is {@link Track#EVER_US} if nobody knows it. */
+    private final NavigableMap<Long, Long> ownTimesUs = new TreeMap<>();
 
     /** No match is known from before this time. */
     private long horizonUs;
@@ -173,6 +178,13 @@ final class MatchTimeline {
         return isHead(match) ? headBeganUs : match.beginUs;
     }
 
+    /** How long a match that has ended may have lasted, if a guessed time has put off its beginning. Otherwise zero. */
+    long unsqueezedUs(Match match) {
+        Long fromUs = ownTimesUs.get(match.beginUs);
+        long untilUs = ownTimesUs.getOrDefault(match.endUs, match.endUs);
+        return fromUs == null ? 0 : (untilUs == Track.EVER_US ? match.endUs : untilUs) - fromUs;
+    }
+
     void headBeganAt(long atUs) {
         headBeganUs = atUs;
     }
@@ -261,6 +273,7 @@ final class MatchTimeline {
         }
         matches.removeIf(match -> match.endUs <= horizonUs);
         cuts.headSet(horizonUs, true).clear();
+        ownTimesUs.headMap(horizonUs).clear();
         Match head = matchAt(horizonUs);
         headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
         if (head != null) {
@@ -301,9 +314,12 @@ final class MatchTimeline {
         Long changedUs = sight.changedUs;
         long atUs = changedUs != null && changedUs < tenure.steadyUs() ? changedUs : nowUs;
         Map<Track, Step> news = new LinkedHashMap<>(0);
+        boolean followsAGuess = false;
         for (Track track : tracks) {
             Step seen = track.look(sight.bags, sight.match);
+            Step last = track.last();
             if (track.followGap(atUs) || track.isNews(seen)) {
+                followsAGuess |= last.isGuess() || (!ownTimesUs.isEmpty() && ownTimesUs.containsKey(last.atUs()));
                 news.put(track, seen);
                 atUs = Math.max(atUs, track.last().atUs() + 1);
             }
@@ -314,6 +330,12 @@ final class MatchTimeline {
         boolean isGuess = changedUs != null
                 && tenure.plan().devices().containsKey(sight.changed)
                 && tenure.state().device(sight.changed).isLooselyDated();
+        if (changedUs != null && changedUs < atUs && followsAGuess && !isGuess) {
+            ownTimesUs.put(atUs, changedUs);
+        } else if (changedUs != null && changedUs >= tenure.steadyUs() && isGuess) {
+            // A guess reaches the present only if the steady clock has missed some time.
+            ownTimesUs.put(atUs, Track.EVER_US);
+        }
         for (Map.Entry<Track, Step> step : news.entrySet()) {
             step.getKey().add(step.getValue().dated(atUs, isGuess));
         }

@@ -116,12 +116,13 @@ final class Verdicts {
         if (track.steps().size() < 2
                 || !track.mayHold(track.last())
                 || track.mayHold(track.at(fromUs - 1))
-                || timeline.matchAt(fromUs) != null
                 || isJudged(track, fromUs)) {
             return true;
         }
         Predicate<Track> isForgotten = forgottenBeside(track, fromUs + Math.max(dwellUs, timeline.blurUs(fromUs)));
-        if (timeline.tracks.stream().noneMatch(isForgotten) || !timeline.truth.mayHold(fromUs, isForgotten)) {
+        if (timeline.tracks.stream().noneMatch(isForgotten)
+                || !timeline.truth.mayHold(fromUs, isForgotten)
+                || timeline.truth.holds(fromUs, isForgotten)) {
             return true;
         }
         if (track.isUnheardAt(fromUs + dwellUs) && !isFinal && inquiries.awaitsVerdict(fromUs, List.of(track.bag()))) {
@@ -185,12 +186,17 @@ final class Verdicts {
             return true;
         }
         if (dwellUs > 0) {
-            return match.endUs() - timeline.beganUs(match) >= dwellUs;
+            return match.endUs() - timeline.beganUs(match) >= dwellUs || isSqueezed(match);
         }
         return !stillWaits(match)
                 && (history.wasOwed(match)
                         || match.endUs() - match.beginUs() >= MatchTimeline.BLUR_US
                         || !timeline.isBlurred(match.beginUs(), match.endUs()));
+    }
+
+    /** Whether only a guessed time has made it too short for its timer. */
+    private boolean isSqueezed(Match match) {
+        return match.endUs() - timeline.beganUs(match) < dwellUs && timeline.unsqueezedUs(match) >= dwellUs;
     }
 
     /** Whether its event may still be served: it is that of the match that stands, or has only given way to an older one. */
@@ -216,6 +222,9 @@ final class Verdicts {
             } else if (isShortByTheDate(match)) {
                 failures.mayHaveMissed(
                         rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
+            } else if (!isSure && isSqueezed(match)) {
+                List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
+                failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
             } else if (!isSure) {
                 List<String> unknown = bagsOf(track -> timeline.truth.times(match.beginUs(), match.endUs()).stream()
                         .anyMatch(atUs -> isUnknown(track, match, atUs)));

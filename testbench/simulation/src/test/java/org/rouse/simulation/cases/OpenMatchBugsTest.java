@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.simulation.soak.Soak;
 
 /** The histories of rooms that still get a wrong record. Each must pass every check. */
 class OpenMatchBugsTest {
-    private static final String BUG = "rare-histories-get-a-wrong-record";
     private static final String EITHER = "rd a/s-1 (\"v\", > 0); or a/s-2 (\"v\", > 0); ";
-    private static final String NO_RECORD = "no attempt on record";
 
     @TempDir
     Path folder;
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aTimedMatchWhoseLastLineIsHeardOnlyAfterAnOutageOfAllCoordinatorsIsOnRecord() {
         Stage stage = stage("priority safety; when for 10s; " + EITHER + "none a/s-3 (\"v\", > 0)")
                 .sample(18_000, "a/s-3", 1, "")
@@ -30,6 +26,56 @@ class OpenMatchBugsTest {
                 .fault("at: 104s, do: kill, target: coordinators, for: 24s");
 
         assertThat(stage.play(300).attempts("purge")).hasSize(1);
+    }
+
+    @Test
+    void anEarlierMatchIsOnRecordThoughItsLateLineCompletesAnotherAfterAnOutageOfAllCoordinators() {
+        Stage stage = stage("priority safety; when for 10s; rd a/s-1 (\"v\", > 0); none a/s-3 (\"v\", > 0)")
+                .sample(18_000, "a/s-3", 1, "")
+                .fault("at: 56s, do: jam, target: device a/s-3, for: 60s")
+                .sample(60_000, "a/s-1", 1, "")
+                .sample(72_000, "a/s-3", 0, "")
+                .sample(90_000, "a/s-1", 0, "")
+                .sample(102_000, "a/s-1", 1, "")
+                .fault("at: 104s, do: kill, target: coordinators, for: 24s");
+
+        Played played = stage.play(300);
+
+        assertThat(played.commits("purge")).hasSize(1);
+        assertThat(played.attempts("purge")).filteredOn(Attempt::missed).hasSize(1);
+    }
+
+    @Test
+    void aTimedMatchThatFollowsASensorsPowerCutInAnOutageKeepsItsLength() {
+        Stage stage = stage("when for 8s; rd a/s-1 (\"v\", > 0)")
+                .sample(6_000, "a/s-1", 1, "")
+                .fault("at: 20s, do: kill, target: coordinators, for: 36s")
+                .sample(24_000, "a/s-1", 0, "")
+                .fault("at: 32s, do: kill, target: device a/s-1, for: 6s")
+                .sample(44_000, "a/s-1", 1, "")
+                .sample(60_000, "a/s-1", 0, "");
+
+        assertThat(stage.play(200).attempts("purge")).hasSize(2);
+    }
+
+    @Test
+    void aMatchWhoseBeginningALateReadingMovesIsMissedOnce() {
+        for (int lateMs = 0; lateMs <= 4_000; lateMs += 1_000) {
+            Stage stage = stage("priority safety; when; " + EITHER + "rd a/s-3 (\"v\", > 0)")
+                    .sample(30_000, "a/s-1", 1, "")
+                    .fault("at: 32s, do: jam, target: device a/s-1, for: " + (36_000 + lateMs) + "ms")
+                    .fault("at: 26s, do: jam, target: device a/s-2, for: 42s")
+                    .fault("at: 44s, do: jam, target: device a/s-3, for: 24s")
+                    .sample(36_000, "a/s-1", 0, "")
+                    .sample(48_000, "a/s-3", 1, "")
+                    .sample(54_000, "a/s-2", 1, "")
+                    .sample(60_000, "a/s-2", 0, "")
+                    .sample(66_000, "a/s-3", 0, "");
+
+            assertThat(stage.play(200).attempts("purge"))
+                    .filteredOn(Attempt::missed)
+                    .hasSizeLessThan(2);
+        }
     }
 
     @Test
@@ -45,7 +91,6 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = "no-false-miss")
     void aReadingWhoseAgeAPowerCutLostMakesNoSureMiss() {
         Stage stage = stage("priority safety; when; " + EITHER + "none a/s-3 (\"v\", > 0)")
                 .sample(18_000, "a/s-2", 1, "")
@@ -74,27 +119,28 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = "nothing kept it from being heard")
     void aDoubtAfterOneDetectorsBootNamesNoOther() {
         assertThat(Soak.runRoom(201916, null).failures()).isEmpty();
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = NO_RECORD)
     void aMatchAfterASensorsPowerCutInAnOutageOfAllCoordinatorsIsOnRecord() {
         assertThat(Soak.runRoom(300434, null).failures()).isEmpty();
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = "no-false-miss")
     void aReadingFromBeforeAPowerCutMakesNoSureMiss() {
         assertThat(Soak.runRoom(203478, null).failures()).isEmpty();
     }
 
     @Test
-    @KnownBug(name = BUG, failsWith = "`repeat` alarm")
     void aSensorThatBootsInAPauseProvesNoRepeat() {
         assertThat(Soak.runRoom(204498, null).failures()).isEmpty();
+    }
+
+    @Test
+    void aBreakOfATenthOfASecondBetweenTwoDevicesMakesNoFalseMiss() {
+        assertThat(Soak.runRoom(300627, null).failures()).isEmpty();
     }
 
     private Stage stage(String head) {
