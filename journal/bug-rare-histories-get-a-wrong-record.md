@@ -1,19 +1,12 @@
 # Some rare histories of a room still get a wrong record (open)
 
-**Found by.** `rouse soak --rooms --from 200001`. Eleven of its 5,000 seeds failed. None fired early, or twice without saying so.
+**Found by.** `rouse soak --rooms --from 200001`. Eleven of its 5,000 seeds failed, and other sweeps found a few more. None fired early, or twice without saying so.
 
-The causes are by reading the stories, and were not traced in the code.
+**What is left.** A `safety` rule has fired, and a second detector comes to fit while the first is cut off. All coordinators go down while the rule waits for the first.
+The next leader judges the old steps, records `may_have_missed`, and leaves them behind. The mark still says that the match has fired, so the rule does not fire for the second detector.
+It is seed 201663's third rule, which its other failure hid. A mend must carry the open takeover into the new timeline.
 
-| seed | history | result | likely cause |
-|---|---|---|---|
-| 201663 | A `none` line comes to hold in a jam, and is heard only after all coordinators were down. The other line had ended by then. | No record of a timed `safety` match | That test looks only at a late line that has ended, and this one still holds. |
-| 202834 | A reading is taken in an outage, and its sensor then loses power. | A sure `missed` inside a match that had fired | The reading's age is lost, and the guess puts it after the match. |
-| 201916, 203494 | One detector boots and fits, after the other has cleared. | The flag names both | The sound one had not been asked since its last sample. |
-| 300434 | A sensor loses power inside an outage of all coordinators. | No record | Its guessed time pushes later steps on. |
-| 203478, 203365 | A sensor comes back from a power cut with another reading, while the other line changed. | A sure `missed` that never was | Its old reading is taken to have stood through the blind time. |
-| 204498 | A carrier loses power, and boots in a pause. | A `repeat` alarm for two real matches | Likewise. |
-
-**Four of the eleven are mended,** which leaves seven of those 5,000. The sweep was not run again afterwards.
+## Mended
 
 | seed | cause | fix |
 |---|---|---|
@@ -21,8 +14,19 @@ The causes are by reading the stories, and were not traced in the code.
 | 202780 | A resumption cleared the date at which the timer's match began. | Only the timer starts again. |
 | 201924 | A sample that is heard in a pause moved only its own line's watermark, so the verdict still waited at the resumption. | It moves its device's. |
 | 202113 | A match had to outlast a boot by a second, in case it was only the reading from before. | A tenth is enough. |
+| 202834, 203365, 203478 | The instant between a boot and the first reading shows the old reading, and made a miss sure. | It is as unknown as the gap before it. |
+| 203008 | A far sensor had two gaps in a row, from its building's pause and from its own join. Only the last was searched for a match. | They count as one. |
+| 204498 | A boot that was heard in a pause moved the watermark and left no gap, so it vouched for the dead time. | It leaves a blind step. |
+| 201663 | After an outage of all coordinators, a late line was set beside the forgotten ones only when it ended. | Also when it begins, once it has lasted the rule's time. |
+| 300434 | The steady clock misses an outage, so a guessed time reached the present, and later steps had to follow it. A 12 s match seemed to last 3.9 s. | Such steps keep their own times too. A match that is long enough by those may have been missed. |
+| 201916, 203494 | A doubt named every alternative that was unheard at any time of a break. | No more are named once those before can fill it. |
+| 300627 | The judge took a true break of 0.1 s between two devices for none. | Mended in the judge. |
+| three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
 
-**Tests.** `OpenMatchBugsTest` has each, the open ones as expected failures. Seven are still named by seed, so a change to the generator must first turn them into scenarios.
+## Wrong guesses
 
-**One more, with no test yet.** Of 5,000 histories with jams alone, one had two sure `missed` records for one match of `(1 or 2) and 3`, a `safety` rule. Sensor 1 fitted from 30 to 36 s, sensor 2 from
-12 to 18 s and from 54 to 60 s, and sensor 3 from 48 to 66 s. They were jammed from 20, 26 and 50 s, all until 68 s. It was not traced.
+- *Take the outage's length off a guessed time.* In 300434 the log had no length for it, so the step moved by a microsecond.
+- *Any late start beside a forgotten line is a doubt.* A second detector that fitted in an outage then got a false record. It is one only if the match needs the forgotten line.
+- *It is no doubt if a match stands at that time.* The forgotten line may have cleared and fitted again, as in 201663.
+
+**Tests.** `OpenMatchBugsTest` has each kind, and the open one as an expected failure. Several are named by seed, so a change to the generator must first turn them into scenarios.

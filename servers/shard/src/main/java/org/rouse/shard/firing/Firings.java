@@ -73,13 +73,16 @@ public final class Firings {
         this.home = home;
         this.random = random;
         failures = new FailureLog(tenure, home);
-        unlogged = new UnloggedBags(tenure, (bag, changedUs) -> {
-            if (changedUs != null) {
-                watermarks.heardInPause(bag, changedUs);
-            }
-            bagChanged(bag, changedUs);
-            tenure.agenda().matchNow();
-        }, watermarks::gapInPause);
+        unlogged = new UnloggedBags(
+                tenure,
+                (bag, changedUs) -> {
+                    if (changedUs != null) {
+                        watermarks.heardInPause(bag, changedUs);
+                    }
+                    bagChanged(bag, changedUs);
+                    tenure.agenda().matchNow();
+                },
+                watermarks::gapInPause);
     }
 
     /** A paused shard logs no sample, but its rules must not miss one in silence. Gives the number up to which all have been seen. */

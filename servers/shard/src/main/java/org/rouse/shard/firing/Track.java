@@ -152,6 +152,17 @@ final class Track {
                                 || at(step.atUs + MatchTimeline.BLUR_US).atUs > step.atUs));
     }
 
+    /** When the gaps began of which this is the last. The instant between two of them shows only what stood before. */
+    long unwatchedSinceUs(Step gap) {
+        int index = steps.indexOf(gap);
+        while (index >= 2
+                && steps.get(index - 2).isUnobserved()
+                && steps.get(index).atUs - steps.get(index - 1).atUs < MatchTimeline.BLUR_US) {
+            index -= 2;
+        }
+        return steps.get(index).atUs;
+    }
+
     boolean wasBlind() {
         return hasAny(step -> step.watch == Watch.BLIND);
     }
@@ -271,14 +282,18 @@ final class Track {
     /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
     private int countGaps(boolean withUnfollowed) {
         int unloggedGaps = mayComeLate ? watermarks.gapsInPauses(bag()) : 0;
-        return unloggedGaps + tenure.state()
-                .shelves()
-                .gaps(
-                        bag(),
-                        point -> point.equals(Shelves.UNFOLLOWED)
-                                ? withUnfollowed
-                                : line.is(Line.Verb.NONE)
-                                        && line.fields().get(0).condition().accepts(Value.of(point)));
+        return unloggedGaps
+                + tenure.state()
+                        .shelves()
+                        .gaps(
+                                bag(),
+                                point -> point.equals(Shelves.UNFOLLOWED)
+                                        ? withUnfollowed
+                                        : line.is(Line.Verb.NONE)
+                                                && line.fields()
+                                                        .get(0)
+                                                        .condition()
+                                                        .accepts(Value.of(point)));
     }
 
     private List<Boolean> fits(List<Entry> tuples) {

@@ -162,7 +162,7 @@ final class Verdicts {
             return false;
         }
         Long sinceUs = null;
-        for (long atUs : timeline.truth.times(Math.max(gap.atUs(), timeline.horizonUs()), backUs)) {
+        for (long atUs : timeline.truth.times(Math.max(track.unwatchedSinceUs(gap), timeline.horizonUs()), backUs)) {
             if (timeline.truth.mayHold(atUs, track::equals)) {
                 sinceUs = sinceUs == null && timeline.matchAt(atUs) == null ? Long.valueOf(atUs) : sinceUs;
                 sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;

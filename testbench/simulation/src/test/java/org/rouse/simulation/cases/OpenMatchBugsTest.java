@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.simulation.soak.Soak;
 
-/** The histories of rooms that still get a wrong record. Each must pass every check. */
+/** Rare histories of rooms that get a wrong record, or once did. Each must pass every check. */
 class OpenMatchBugsTest {
     private static final String EITHER = "rd a/s-1 (\"v\", > 0); or a/s-2 (\"v\", > 0); ";
 
@@ -141,6 +142,24 @@ class OpenMatchBugsTest {
     @Test
     void aBreakOfATenthOfASecondBetweenTwoDevicesMakesNoFalseMiss() {
         assertThat(Soak.runRoom(300627, null).failures()).isEmpty();
+    }
+
+    @Test
+    void aMatchOnAFarSensorThatIsJammedThroughItsBuildingsPauseIsOnRecord() {
+        assertThat(Soak.runRoom(203008, null).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "rare-histories-get-a-wrong-record", failsWith = "Expected size: 2 but was: 1")
+    void aSafetyRuleFiresForASecondDetectorThoughAllCoordinatorsGoDownWhileItAsksTheFirst() {
+        Stage stage = stage("priority safety; when; rd any a/s-* (\"v\", > 0)")
+                .sample(18_000, "a/s-3", 1, "")
+                .fault("at: 68s, do: jam, target: device a/s-3, for: 48s")
+                .sample(72_000, "a/s-3", 0, "")
+                .sample(102_000, "a/s-1", 1, "")
+                .fault("at: 104s, do: kill, target: coordinators, for: 24s");
+
+        assertThat(stage.play(300).commits("purge")).hasSize(2);
     }
 
     private Stage stage(String head) {
