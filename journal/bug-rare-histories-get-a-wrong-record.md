@@ -6,6 +6,8 @@
 The next leader judges the old steps, records `may_have_missed`, and leaves them behind. The mark still says that the match has fired, so the rule does not fire for the second detector.
 It is seed 201663's third rule, which its other failure hid. A mend must carry the open takeover into the new timeline.
 
+Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor that nothing kept from being heard. It was not traced, and has no test yet.
+
 ## Mended
 
 | seed | cause | fix |
