@@ -31,4 +31,4 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 - *Any late start beside a forgotten line is a doubt.* A second detector that fitted in an outage then got a false record. It is one only if the match needs the forgotten line.
 - *It is no doubt if a match stands at that time.* The forgotten line may have cleared and fitted again, as in 201663.
 
-**Tests.** `OpenMatchBugsTest` has each kind, and the open one as an expected failure. Several are named by seed, so a change to the generator must first turn them into scenarios.
+**Tests.** `OpenMatchBugsTest` has each kind, and the two open ones as expected failures. Several are named by seed, so a change to the generator must first turn them into scenarios.

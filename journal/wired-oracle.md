@@ -39,3 +39,7 @@ Later, 3 of 20,000 were real: two of a `release` shown applied before the hold's
 ## How much it sees
 
 Eight of the planted Modbus bugs were run against CI's 300 seeds alone, and five were caught. These were not, and rest on their own tests: `fights-after-restart`, `dead-unit-takes-the-line` and `restart-shows-as-override`. Why they pass was not traced.
+
+## The sweep
+
+At `db5568e3`, `./rouse soak --wired --seeds 20000` drew 47,514 faults and 192,678 commits, and every promise held. These are the seeds that the fixes were made on, so new ones may find more.

@@ -162,6 +162,12 @@ class OpenMatchBugsTest {
         assertThat(stage.play(300).commits("purge")).hasSize(2);
     }
 
+    @Test
+    @KnownBug(name = "rare-histories-get-a-wrong-record", failsWith = "honest-doubt")
+    void anEditOfARuleOnARestlessSensorNamesNobodyAsUnheard() {
+        assertThat(Soak.runRoom(400066, null).failures()).isEmpty();
+    }
+
     private Stage stage(String head) {
         return new Stage(folder)
                 .device("a/s-1", "sensor", "0")
