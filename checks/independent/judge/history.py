@@ -158,8 +158,11 @@ class History:
     def blind_times(self, sensor):
         """When the sensor came back from a time in which it could not tell of its room. The start of the run is none."""
         lines = self.device_lines[sensor]
-        first = min((entry["sent"] for entry in self.stimuli.values()), default=math.inf)
-        return [line["t"] for line in lines if line["event"] in ("boot", "restore") and line["t"] > first]
+        return [line["t"] for line in lines if line["event"] in ("boot", "restore") and line["t"] > self._first_stimulus]
+
+    @functools.cached_property
+    def _first_stimulus(self):
+        return min((entry["sent"] for entry in self.stimuli.values()), default=math.inf)
 
     @functools.cache
     def acts(self, device):
