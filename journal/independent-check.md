@@ -135,6 +135,9 @@ One run a row, on 7 cores that were shared, at load averages of 45 to 118. "Smal
 | 1ef7b0d8 | The same again, to tell a starved host from a fault | 45 passed |
 | 0.3.0, to see the new drills fail | Small, `--seed 61007 --seconds 3 --no-blackouts --clients 4 --lasting --drills rule-under-a-hold late-pump harm-by-consent missed-alarm-line` | 46 passed, 5 failed: `whole-in-the-plant`, `held-together`, `harmful-edit-is-refused`, `missed-alarm-is-raised`, `drills-finish` |
 
+At `6dc51239`, on 32 idle cores, `--peak --blackouts --seed 62001` passed 45 of 45, with 39 faults and 1,978 firings a second. Its record was judged twice: the first time was stopped,
+since `blind_times` went through every stimulus for each rule, and had run for over nine minutes.
+
 - In the first run of seed 61006, 23 of 29 presses were in time under `cut`, and 17 of 26 under `slow`. Two more clusters and a compiler shared its cores, and 1,925 firings aborted for a change of leader.
   With one compiler and, briefly, one other cluster beside it, that was 96. So want of processor time is the likely cause. Rules with `then` waited up to 25 s, which was not traced, and the first run stays failed.
 - Each failure of `missed-is-true` was [restore-doubts-far-rules](bug-restore-doubts-far-rules.md).
