@@ -32,3 +32,10 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 - *It is no doubt if a match stands at that time.* The forgotten line may have cleared and fitted again, as in 201663.
 
 **Tests.** `OpenMatchBugsTest` has each kind, and the two open ones as expected failures. Several are named by seed, so a change to the generator must first turn them into scenarios.
+
+## Found since, and not traced
+
+At `00dc0371`, none of these has a test yet.
+
+- Of 5,000 new histories of three jammed sensors, two had a match commit again with no cut-off sensor to excuse it. None lost a match or recorded a false one.
+- Of 1,500 ordinary seeds from 9700001, seed 9700508 has a `missed` record with no match behind it (`no-false-miss`). Seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.
