@@ -57,4 +57,15 @@ Refusing such rules would stop a plant that ran yesterday. The shard instead wit
 ## A restart in mid-hold
 
 A valve that lost power for a second ended its brief hold at the boot, while its pump ran on, and no alarm said so. A brief hold now keeps the mark `shared` in the shard's state, and a boot or a join
-before its end raises `apart`. Releasing the other holds was passed over: it would come seconds late, and the author may prefer them to run. A device does not report the end of a brief hold, so a boot after the end says nothing.
+before its end raises `apart`. Releasing the other holds was passed over: it would come seconds late, and the author may prefer them to run. 
+
+That left the worse case silent. An output keeps its position without power, so a pump whose device was off at the end ran on behind its closed valve until the boot. The shard could not tell that from a restart after a hold that had ended well.
+
+| option | why not |
+|---|---|
+| An alarm at every boot after a shared hold | A battery change a week later would raise one. |
+| Only where the device has sent no sample since the end | Heartbeats are minutes apart, so a restart within them raises a false one. It is kept for firmware of protocol 3, which says no more. |
+| Compare the time of each reported end with the due one | A frame that the radio delays would raise one. |
+| **The device reports the end, and a boot or a join before that report raises `apart`** | Chosen. It costs one report for each such hold, and covers a wipe, long holds and a wired gateway's outage. |
+
+A part that is still unacknowledged at the boot may have been applied before it or be applied after it. Only the device knows, so it names the holds that it finds in flash. Without that, a cut in a hold's first second or so was missed, early or late.

@@ -28,6 +28,11 @@ public final class HoldTerms {
         return -id;
     }
 
+    /** The reading of an actuator that says "this hold was in force when the power failed, and the device has just started". */
+    public static Value interruptionOf(long id) {
+        return Value.of(Long.toString(id, Character.MAX_RADIX));
+    }
+
     /** What is left of a long hold, as a snapshot gives it: never so little that the device would take it for a brief one. */
     public static int leftOfLong(long leftMs) {
         return (int) Math.max(leftMs, LONGEST_BRIEF_MS + 1);

@@ -15,7 +15,7 @@ import org.rouse.tuples.HoldTerms;
 /**
  * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
  * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
- * The end of a long one is reported.
+ * The end of a long one is reported, and so is that of one with a shared start.
  */
 public final class HoldTimers {
     private static final int NOTES_A_HOLD = 20;
@@ -85,9 +85,12 @@ public final class HoldTimers {
         long dueUs = dueUsById.computeIfAbsent(
                 hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
         if (dueUs <= nowUs) {
+            boolean reports = reportsAll
+                    || memory.holds().isRunning(hold)
+                    || !HoldTerms.isBrief(hold.op().lastsMs());
             changes.write(new Change.Lapsed(
                     hold.op().point(), hold.op().level(), hold.op().owner()));
-            if (reportsAll || !HoldTerms.isBrief(hold.op().lastsMs())) {
+            if (reports) {
                 sampler.ranOut(hold);
             }
             return;

@@ -68,6 +68,7 @@ public final class VotingFirmware implements Firmware {
                 journal.note(stamp);
             }
             link.boot();
+            memory.holds().all().stream().filter(memory.holds()::isRunning).forEach(sampler::interrupted);
         });
     }
 

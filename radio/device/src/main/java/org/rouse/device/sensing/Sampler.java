@@ -164,6 +164,11 @@ public final class Sampler {
         tellOf(hold, Value.of(HoldTerms.beginningOf(hold.id())));
     }
 
+    /** Tells the shard, which cannot know whether a part that is unacknowledged was applied before the boot or after it. */
+    public void interrupted(Change.Holding hold) {
+        tellOf(hold, HoldTerms.interruptionOf(hold.id()));
+    }
+
     private void tellOf(Change.Holding hold, Value news) {
         if (!owesBoot && memory.backlog().hasRoomFor(news)) {
             changes.write(new Change.Sampled(Kind.READING, hold.op().point(), news, nowMs()));

@@ -273,7 +273,7 @@ public final class Devices implements Cells.Listener {
                 noteWhatNoSnapshotCarries(device, state);
                 recallThePause(device, state);
             }
-            timedParts.interrupted(device.getName(), tenure.steadyUs(), "joined again");
+            timedParts.restarted(device.getName(), tenure.steadyUs(), false, "joined again");
             tenure.log()
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
@@ -365,8 +365,12 @@ public final class Devices implements Cells.Listener {
                 : tenure.steadyUs() - sample.getAgeMs() * 1000;
         backlogs.logged(name, takenUs);
         boolean lostCount = state.hasLostCount(sample);
-        if (sample.getKind() == Sample.Kind.BOOT && !sample.getHoldsGoOn()) {
-            timedParts.interrupted(name, takenUs, "lost power");
+        // The first boot is that of a join, which has been judged.
+        if (sample.getKind() == Sample.Kind.BOOT && sample.getNumber() > 1) {
+            timedParts.restarted(
+                    name, takenUs, sample.getHoldsGoOn(), device.hasModbus() ? "lost its gateway" : "lost power");
+        } else if (sample.getKind() == Sample.Kind.READING) {
+            timedParts.reported(name, takenUs, sample);
         }
         tenure.log()
                 .recordAsOf(

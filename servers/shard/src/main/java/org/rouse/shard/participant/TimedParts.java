@@ -7,6 +7,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Apart;
 import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Start;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
@@ -117,19 +118,49 @@ public final class TimedParts {
         }
     }
 
-    /** Before the log has a boot or a join at this time, which ends the device's brief holds and not those that stand with them. */
-    void interrupted(String device, long atUs, String how) {
+    /**
+     * Before the log has a boot or a join at this time. The holds of a part that is pending may not have begun, so its device
+     * {@linkplain #reported says} which had.
+     */
+    void restarted(String device, long atUs, boolean briefOnesGoOn, String how) {
         DeviceState state = tenure.state().device(device);
         for (Holding hold : state.holds()) {
-            if (hold.getShared()
-                    && !state.pending().containsKey(hold.getOp().getNumber())
+            // Older firmware does not report the end of a brief hold, but any later sample shows that it had power
+            // then.
+            if (!state.pending().containsKey(hold.getOp().getNumber())
                     && atUs >= hold.getSinceSteadyUs()
-                    && atUs + PROMPT_MS * 1000 < ActuatorHolds.endsUs(hold, atUs)) {
-                raise(
-                        device,
-                        "it " + how + ", which ends a brief hold, so " + ActuatorHolds.point(hold)
-                                + " may have fallen back while the outputs that were held with it ran on");
+                    && (!ActuatorHolds.isBrief(hold) || state.sampledUs() < ActuatorHolds.endsUs(hold, atUs))) {
+                interrupted(device, hold, atUs, briefOnesGoOn, how);
             }
+        }
+    }
+
+    /** Before the log has a reading, which may say that a hold was in force when the power failed. */
+    void reported(String device, long atUs, Sample reading) {
+        for (Holding hold : tenure.state().device(device).holds()) {
+            if (reading.getValue().equals(Protos.data(HoldTerms.interruptionOf(ActuatorHolds.id(hold))))) {
+                interrupted(device, hold, atUs, false, "lost power");
+            }
+        }
+    }
+
+    /** An output keeps its position without power, and a brief hold ends when that returns. The other outputs follow neither. */
+    private void interrupted(String device, Holding hold, long backUs, boolean briefOnesGoOn, String how) {
+        if (!hold.getShared()) {
+            return;
+        }
+        long lateMs = (backUs - ActuatorHolds.endsUs(hold, backUs)) / 1000;
+        String point = ActuatorHolds.point(hold);
+        if (lateMs > PROMPT_MS) {
+            raise(
+                    device,
+                    "it " + how + " and was back only after the end of its hold, so " + point
+                            + " may have stayed held when the outputs that were held with it had fallen back");
+        } else if (lateMs < -PROMPT_MS && ActuatorHolds.isBrief(hold) && !briefOnesGoOn) {
+            raise(
+                    device,
+                    "it " + how + ", which ends a brief hold, so " + point
+                            + " may have fallen back while the outputs that were held with it ran on");
         }
     }
 

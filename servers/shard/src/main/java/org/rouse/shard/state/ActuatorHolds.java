@@ -122,9 +122,14 @@ public record ActuatorHolds(List<Holding> all) {
 
     ActuatorHolds sharing(long id, long startUs) {
         return dated(id, startUs)
-                .with(hold -> id(hold) == id && isBrief(hold)
-                        ? hold.toBuilder().setShared(true).build()
-                        : hold);
+                .with(hold -> id(hold) == id ? hold.toBuilder().setShared(true).build() : hold);
+    }
+
+    /** After a part is dropped, which has an alarm of its own. */
+    ActuatorHolds unshared(long number) {
+        return with(hold -> hold.getOp().getNumber() == number
+                ? hold.toBuilder().clearShared().build()
+                : hold);
     }
 
     ActuatorHolds shortened(long id, int byMs) {

@@ -38,6 +38,7 @@ public final class UnappliedParts {
         PendingPart part = state.device(name).pending.get(dropped.getNumber());
         if (part != null) {
             state.unapplied.dropped(part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs());
+            state.device(name).holds = state.device(name).holds.unshared(part.getNumber());
             long alarm = state.alarms.raise(
                     Alarm.newBuilder()
                             .setKind(ALARM)

@@ -44,10 +44,11 @@ class HeldTogetherTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a/pump", "b/pump"})
-    void aPumpThatHearsAfterTheEndMovesNothingAndStopsLaterStages(String pump) {
+    @CsvSource({"a/pump, jam", "b/pump, jam", "a/pump, kill", "b/pump, kill"})
+    void aPumpThatHearsAfterTheEndMovesNothingAndStopsLaterStages(String pump, String fault) {
         Stage stage = afterTheVotes(
-                VALVE + timed(pump) + "; then; put a/lamp (\"v\", 1)", "jam, target: device " + pump + ", for: 13s");
+                VALVE + timed(pump) + "; then; put a/lamp (\"v\", 1)",
+                fault + ", target: device " + pump + ", for: 13s");
         CompletableFuture<List<String>> parts = stage.partsAt(50_000, "dose");
         Played played = stage.play(70);
 
@@ -160,6 +161,48 @@ class HeldTogetherTest {
         assertThat(alarms(played)).singleElement().asString().contains("a/valve", "held with it ran on");
     }
 
+    /** At 10.3 s the pump runs and has yet to acknowledge that. */
+    @ParameterizedTest
+    @CsvSource({
+        "kill, 10300, 10",
+        "kill, 16000, 10",
+        "wipe, 16000, 10",
+        "kill, 10300, 70",
+        "kill, 16000, 70",
+        "wipe, 16000, 70"
+    })
+    void aPumpThatIsWithoutPowerWhenItsValveClosesIsReported(String fault, int atMs, int holdS) {
+        Played played = pumpOutlasts(fault, atMs, holdS);
+
+        assertThat(moveMs(played, "b/pump", 0)).isLessThan(atMs);
+        assertThat(alarms(played)).singleElement().asString().contains("b/pump", "may have stayed held");
+    }
+
+    @Test
+    void aValveThatRestartsBeforeItHasAcknowledgedIsReported() {
+        Played played = stage(VALVE + timed("b/pump"))
+                .fault("at: 10300ms, do: kill, target: device a/valve, for: 1s")
+                .play(40);
+
+        assertThat(alarms(played)).singleElement().asString().contains("a/valve", "held with it ran on");
+    }
+
+    @Test
+    void aRestartAfterADroppedHoldAddsNoAlarm() {
+        Played played = afterTheVotes(VALVE + timed("a/pump"), "jam, target: device a/pump, for: 13s")
+                .fault("at: 45s, do: kill, target: device a/pump, for: 1s")
+                .play(70);
+
+        assertThat(alarms(played)).singleElement().asString().contains("dropped");
+    }
+
+    @Test
+    void theCheckFailsAPumpThatOutlastsItsValveWithNoAlarm() {
+        Played played = pumpOutlasts("kill", 16_000, 10);
+
+        assertThat(failedChecks(played, line -> line, withoutAlarms(played))).containsExactly("held-together");
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 25", "false, 14"})
     void aRestartAfterASharedHoldOrInALoneOneRaisesNoAlarm(boolean shared, int atS) {
@@ -189,11 +232,20 @@ class HeldTogetherTest {
     void theCheckFailsALateCommandWithNoAlarm() {
         Played played = afterTheVotes(VALVE + "put a/pump (\"v\", 1)", "jam, target: device a/pump, for: 13s")
                 .play(70);
-        List<RecordLine.Bag> withoutAlarms = played.record().bags().stream()
+
+        assertThat(failedChecks(played, line -> line, withoutAlarms(played))).containsExactly("held-together");
+    }
+
+    private Played pumpOutlasts(String fault, int atMs, int holdS) {
+        return stage((VALVE + timed("b/pump")).replace("10s", holdS + "s"))
+                .fault("at: " + atMs + "ms, do: " + fault + ", target: device b/pump, for: " + (holdS + 5) + "s")
+                .play(holdS + 70);
+    }
+
+    private static List<RecordLine.Bag> withoutAlarms(Played played) {
+        return played.record().bags().stream()
                 .filter(bag -> !bag.bag().endsWith("/:alarms"))
                 .toList();
-
-        assertThat(failedChecks(played, line -> line, withoutAlarms)).containsExactly("held-together");
     }
 
     private static List<String> failedChecks(

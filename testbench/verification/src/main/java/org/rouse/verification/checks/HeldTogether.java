@@ -44,6 +44,9 @@ final class HeldTogether {
     private static final Set<DeviceLine.Event> INTERRUPTIONS =
             Set.of(DeviceLine.Event.OFF, DeviceLine.Event.BOOT, DeviceLine.Event.WIPE, DeviceLine.Event.RESTORE);
 
+    private static final Set<DeviceLine.Event> MAY_END_A_HOLD =
+            Set.of(DeviceLine.Event.LAPSE, DeviceLine.Event.RELEASE, DeviceLine.Event.HOLD, DeviceLine.Event.DROP);
+
     /** A hold that ran its time, and the start that this implies. */
     private record Ran(CommittedPart part, DeviceLine lapse, long startUs, long marginUs) {}
 
@@ -116,6 +119,7 @@ final class HeldTogether {
                             stage.commit().attempt(),
                             hold);
                 }
+                judgePowerCut(stage, part, hold);
                 DeviceLine lapse = lapseOf(part.device(), hold);
                 if (lapse != null) {
                     ran.add(new Ran(part, lapse, lapse.atUs() - lastsUs(part, hold), marginUs(part, hold)));
@@ -137,6 +141,30 @@ final class HeldTogether {
                         stage.commit().attempt(),
                         each.lapse);
             }
+        }
+    }
+
+    /** An output keeps its position without power, so a hold whose device is off at its end outlasts the others. */
+    private void judgePowerCut(TimedStage stage, CommittedPart part, DeviceLine hold) {
+        List<DeviceLine> lines = part.device().lines();
+        DeviceLine next = lines.subList(DeviceHistory.countUpTo(lines, hold.atUs()), lines.size()).stream()
+                .filter(line -> line.event() == DeviceLine.Event.BOOT || MAY_END_A_HOLD.contains(line.event()))
+                .findFirst()
+                .orElse(hold);
+        String device = hold.device();
+        if (next.event() == DeviceLine.Event.BOOT
+                && next.atUs() > stage.latestUs() + lastsUs(part, hold) + 2 * marginUs(part, hold)
+                && !mayHaveLostTime(stage, next.atUs())
+                && apart.stream().noneMatch(alarm -> alarm.subject().equals(device))
+                && !dropped.hasAlarm(part)
+                && showsAlarms(Names.building(device))
+                && history.outages().preventing(List.of(part.device())).longestGapUs(next.atUs(), history.closingUs())
+                        > TOLD_WITHIN_US) {
+            findings.add(
+                    device + " was without power at the end of its hold, and no alarm says so",
+                    stage.commit().attempt(),
+                    hold,
+                    next);
         }
     }
 
