@@ -23,6 +23,8 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 | 300434 | The steady clock misses an outage, so a guessed time reached the present, and later steps had to follow it. A 12 s match seemed to last 3.9 s. | Such steps keep their own times too. A match that is long enough by those may have been missed. |
 | 201916, 203494 | A doubt named every alternative that was unheard at any time of a break. | No more are named once those before can fill it. |
 | 300627 | The judge took a true break of 0.1 s between two devices for none. | Mended in the judge. |
+| 9700508 | The record was true. The judge kept only whether any tuple fitted a `none`, so it saw no change when a second came beside the one that a `get` above takes. | Mended in the judge, which now keeps the tuples. |
+| the same lines, beside a late sensor | The shard had the same shortcut. A line's steps kept one tuple, the `get` took it, and a late reading then made a `missed` of a match that never was. | A line keeps one tuple more than the rule takes from its bag. |
 | three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
 
 ## Wrong guesses
@@ -38,6 +40,6 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 At `00dc0371`, none of these has a test yet.
 
 - Of 5,000 new histories of three jammed sensors, two had a match commit again with no cut-off sensor to excuse it. None lost a match or recorded a false one.
-- Of 1,500 ordinary seeds from 9700001, seed 9700508 has a `missed` record with no match behind it (`no-false-miss`). Seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.
+- Of 1,500 ordinary seeds from 9700001, seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.
 - The independent check (`--seed 62002 --cells 4 --firings 6 --clients 8 --seconds 40 --drills --clocks`) failed `match-timing` once. A `when for` rule committed 0.989 s after its match began, seconds after both
   gateways were killed. Timers now count from the reading's estimated time, which may be the cause. That run was stopped before its end.

@@ -35,6 +35,9 @@ final class Track {
     private final boolean hasVariables;
     private final boolean bagHasVariables;
     private final List<Pattern> bagPatterns;
+    /** How many tuples the rule's lines take from its bag. A line below them sees only the rest. */
+    private final int takenFromBag;
+
     private final List<Step> steps = new ArrayList<>(2);
     private final boolean mayComeLate;
     private long lastChangedUs = EVER_US;
@@ -97,6 +100,8 @@ final class Track {
         hasVariables = !line.variables().isEmpty();
         bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
         bagPatterns = ofItsBag.stream().map(Track::patternOf).toList();
+        takenFromBag =
+                (int) ofItsBag.stream().filter(other -> other.is(Line.Verb.GET)).count();
         mayComeLate = watermarks.mayComeLate(line);
         gaps = countGaps(true);
         blindGaps = countGaps(false);
@@ -201,7 +206,7 @@ final class Track {
     /** What these bags show the line, as a step that has yet to be dated. One tuple stands for all if the line asks nothing more of it. */
     Step look(Bags bags, Matcher.@Nullable Solution match) {
         Iterator<Entry> found = bags.find(bag(), pattern);
-        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1;
+        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1 + takenFromBag;
         List<Entry> tuples = new ArrayList<>(1);
         while (tuples.size() < most && found.hasNext()) {
             tuples.add(found.next());
@@ -224,7 +229,8 @@ final class Track {
         if (seen.isCrowded != last().isCrowded || seen.tuples.size() != before.size()) {
             return true;
         }
-        if ((bagHasVariables && !seen.isCrowded) || takesEventsOf(seen)) {
+        boolean tellsTuplesApart = bagHasVariables || (takenFromBag > 0 && bagPatterns.size() > 1);
+        if ((tellsTuplesApart && !seen.isCrowded) || takesEventsOf(seen)) {
             return !seen.tuples.equals(before);
         }
         return !seen.isCrowded && bagPatterns.size() > 1 && !fits(seen.tuples).equals(fits(before));

@@ -7,11 +7,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
+import org.rouse.rules.Priority;
 import org.rouse.simulation.soak.Soak;
 
 /** Rare histories of rooms that get a wrong record, or once did. Each must pass every check. */
 class OpenMatchBugsTest {
     private static final String EITHER = "rd a/s-1 (\"v\", > 0); or a/s-2 (\"v\", > 0); ";
+
+    /** The tuple that the first line takes fits the second too. */
+    private static final String LAST = "get a/pile (\"v\", > 4); none a/pile (\"v\", != 7); ";
 
     @TempDir
     Path folder;
@@ -102,6 +106,30 @@ class OpenMatchBugsTest {
                 .sample(42_000, "a/s-2", 0, "");
 
         assertThat(stage.play(250).commits("purge")).hasSize(1);
+    }
+
+    @Test
+    void aMatchThatASecondTupleEndsForANoneBelowAGetIsMissed() {
+        Stage looping = new Stage(folder.resolve("loop"))
+                .rules("bag a/pile holds (\"v\", 5)")
+                .rules("rule again; when; " + LAST + "do; put a/pile (\"v\", 5); end")
+                .request(20_000, "second", Priority.NORMAL, "put a/pile (\"v\", 0)");
+
+        assertThat(looping.play(40).attempts("again"))
+                .filteredOn(Attempt::missed)
+                .hasSize(1);
+    }
+
+    @Test
+    void aLateReadingMakesNoMatchOfANoneThatASecondTupleFailsBelowAGet() {
+        Stage stage = stage("when; " + LAST + "rd a/s-1 (\"v\", > 0)")
+                .rules("bag a/pile holds (\"v\", 5), (\"v\", 0)")
+                .fault("at: 8s, do: jam, target: device a/s-1, for: 30s")
+                .sample(10_000, "a/s-1", 1, "")
+                .request(15_000, "third", Priority.NORMAL, "put a/pile (\"v\", 7)")
+                .sample(20_000, "a/s-1", 0, "");
+
+        assertThat(stage.play(120).attempts("purge")).isEmpty();
     }
 
     @Test

@@ -61,11 +61,14 @@ final class When {
             return Truth.DOUBT;
         }
         List<Object> key = new ArrayList<>();
+        // A line below a get sees only what that has left, so it matters which tuples fit, and not only whether any
+        // does.
+        boolean isTakenFrom = linesOn(source).stream().anyMatch(line -> line.is(Line.Verb.GET));
         for (Line.Seek line : linesOn(source)) {
             List<Tuple> fitting = tuples.stream()
                     .filter(tuple -> bind(line, tuple, Map.of()) != null)
                     .toList();
-            key.add(line.variables().isEmpty() && !line.is(Line.Verb.GET) ? fitting.isEmpty() : fitting);
+            key.add(line.variables().isEmpty() && !isTakenFrom ? fitting.isEmpty() : fitting);
         }
         return key;
     }
