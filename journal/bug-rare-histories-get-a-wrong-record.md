@@ -41,5 +41,3 @@ At `00dc0371`, none of these has a test yet.
 
 - Of 5,000 new histories of three jammed sensors, two had a match commit again with no cut-off sensor to excuse it. None lost a match or recorded a false one.
 - Of 1,500 ordinary seeds from 9700001, seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.
-- The independent check (`--seed 62002 --cells 4 --firings 6 --clients 8 --seconds 40 --drills --clocks`) failed `match-timing` once. A `when for` rule committed 0.989 s after its match began, seconds after both
-  gateways were killed. Timers now count from the reading's estimated time, which may be the cause. That run was stopped before its end.

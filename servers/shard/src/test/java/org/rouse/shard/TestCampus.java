@@ -58,6 +58,9 @@ final class TestCampus implements ShardHost {
     /** By building: until when its messages to other shards are held up on their way, as after a lost packet. */
     final Map<String, Long> stalledUntilUs = new HashMap<>();
 
+    /** By building: how much longer each of its messages to other shards takes. */
+    final Map<String, Long> slowerFromUs = new HashMap<>();
+
     /** Shards then hear all of each other but the changes to the bags that they follow. */
     boolean dropsFeeds;
 
@@ -244,8 +247,9 @@ final class TestCampus implements ShardHost {
                     messagesBetweenShards++;
                     mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length);
                 }
+                long wayUs = betweenShardsUs + slowerFromUs.getOrDefault(node, 0L);
                 long stalledUs = stalledUntilUs.getOrDefault(node, 0L) - clock.nowUs();
-                clock.after(mailbox.startsWith("shard/") ? betweenShardsUs + Math.max(0, stalledUs) : 300, () -> {
+                clock.after(mailbox.startsWith("shard/") ? wayUs + Math.max(0, stalledUs) : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
                     boolean lost = cutOff.contains(node)
                             || cutOff.contains(to)

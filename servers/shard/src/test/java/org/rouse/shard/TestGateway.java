@@ -51,6 +51,9 @@ final class TestGateway {
     /** How long each of its messages takes to reach the leader. */
     long delayMs;
 
+    /** How long a roster waits before the gateway reads the leader's clock from it. */
+    long rosterDelayMs;
+
     private int newestVersion = Release.NEWEST_VERSION;
     int strain;
     int rosters;
@@ -69,6 +72,7 @@ final class TestGateway {
     private long unknownSession;
     private long leaderAheadUs;
     private long heldUntilUs;
+    private long muteUntilUs;
     private final List<byte[]> held = new ArrayList<>();
 
     TestGateway(TestCampus campus, BuildingPlan plan) {
@@ -177,7 +181,9 @@ final class TestGateway {
     }
 
     private void heartbeat() {
-        send(List.of());
+        if (campus.clock.nowUs() >= muteUntilUs) {
+            send(List.of());
+        }
         campus.clock.after(100_000, this::heartbeat);
     }
 
@@ -222,7 +228,8 @@ final class TestGateway {
         } else if (message.hasRoster()) {
             session = message.getRoster().getSession();
             batch = 0;
-            leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs();
+            leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs() - rosterDelayMs * 1000;
+            muteUntilUs = campus.clock.nowUs() + rosterDelayMs * 1000;
         }
         for (ShardItem item : message.getBatch().getItemsList()) {
             if (item.getPrepare().getTentative()) {

@@ -82,6 +82,7 @@ public final class Session {
     private static final long SEEK_AFTER_US = 500_000;
     private static final long GIVE_UP_AFTER_US = 3_000_000;
     private static final int MAX_ITEMS_A_BATCH = 512;
+    private static final long LONGEST_GATHERING_US = 1_000;
 
     private final String building;
     private final String mailbox;
@@ -160,6 +161,11 @@ public final class Session {
     private void gather(GatewayItem item) {
         if (id == 0) {
             return;
+        }
+        // The leader ages all of a batch from its first item on, which would date a later sample too early.
+        if (flushing && item.hasSample() && loop.nowUs() - flushingSinceUs > LONGEST_GATHERING_US) {
+            flush();
+            flushingSinceUs = loop.nowUs();
         }
         outgoing.add(item);
         if (!gathering.canWait(item) && !flushing) {

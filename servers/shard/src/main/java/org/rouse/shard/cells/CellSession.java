@@ -84,13 +84,13 @@ final class CellSession {
         long received;
         long sent;
         long sentUs;
-        long quickestRoundTripUs = Long.MAX_VALUE;
+        final RoundTrips roundTrips = new RoundTrips();
 
         /** The commits with a start that wait for the gateway to have this leader's clock. */
         final List<ShardItem> awaitingClock = new ArrayList<>(0);
 
         boolean hasClock() {
-            return quickestRoundTripUs <= CLOSE_ROUND_TRIP_US || received >= MOST_SLOW_BATCHES;
+            return roundTrips.quickestUs() <= CLOSE_ROUND_TRIP_US || received >= MOST_SLOW_BATCHES;
         }
 
         Session(long id, String gateway, long boot, int epoch) {
@@ -330,8 +330,7 @@ final class CellSession {
             return Transit.UNKNOWN;
         }
         long roundTripUs = Math.max(0, tenure.steadyUs() - Math.max(message.getLeaderUs(), of.rosterSentUs));
-        of.quickestRoundTripUs = Math.min(of.quickestRoundTripUs, roundTripUs);
-        return Transit.of(roundTripUs, of.quickestRoundTripUs);
+        return of.roundTrips.add(roundTripUs, tenure.steadyUs());
     }
 
     private boolean continues(Session current, String gateway, FromGateway message) {

@@ -9,15 +9,11 @@ import org.rouse.messages.proto.Offer;
  * <p>Votes that answer a prepare, and readies that cover one, need none of this: the leader dates them from its own asking.
  *
  * @param atMostMs it includes the way to the gateway of the stamp that the batch echoes
- * @param likelyMs for samples, whose time should be neither early nor late
+ * @param atLeastMs for samples, which are never dated before they were taken, since timers count from that date
  */
-record Transit(long atMostMs, long likelyMs) {
+record Transit(long atMostMs, long atLeastMs) {
     /** Of a batch that echoes no stamp of this leader's. No sensor's offer in it is young enough to count. */
     static final Transit UNKNOWN = new Transit(2_000, 0);
-
-    static Transit of(long roundTripUs, long quickestRoundTripUs) {
-        return new Transit((roundTripUs + 999) / 1_000, (roundTripUs - quickestRoundTripUs / 2) / 1_000);
-    }
 
     /** The item as it stands on arrival. */
     GatewayItem aged(GatewayItem item) {
@@ -27,16 +23,16 @@ record Transit(long atMostMs, long likelyMs) {
                     .setOffer(offer.toBuilder().setAgeMs(older(offer.getAgeMs(), atMostMs)))
                     .build();
         }
-        if (likelyMs > 0 && item.hasSample() && !item.getSample().hasAfterPreviousMs()) {
+        if (atLeastMs > 0 && item.hasSample() && !item.getSample().hasAfterPreviousMs()) {
             return item.toBuilder()
                     .setSample(item.getSample().toBuilder()
-                            .setAgeMs(older(item.getSample().getAgeMs(), likelyMs)))
+                            .setAgeMs(older(item.getSample().getAgeMs(), atLeastMs)))
                     .build();
         }
-        if (likelyMs > 0 && item.getReachableMs() > 0) {
+        if (atLeastMs > 0 && item.getReachableMs() > 0) {
             // Zero would mean until further notice.
             return item.toBuilder()
-                    .setReachableMs((int) Math.max(1, item.getReachableMs() - likelyMs))
+                    .setReachableMs((int) Math.max(1, item.getReachableMs() - atLeastMs))
                     .build();
         }
         return item;

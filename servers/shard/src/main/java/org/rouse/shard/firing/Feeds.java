@@ -255,6 +255,9 @@ public final class Feeds {
             }
             change.clearTakenSteadyUs().clearSiteVersion();
         }
+        firings.watermarks.datedEarlyBy(feed.getBuilding(), peers.earlyByUs(feed.getBuilding()));
+        // A change that its rules have yet to see must not share this earlier date.
+        tenure.agenda().matchNow();
         tenure.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
         tenure.wakeups().signal(feed.getBuilding());

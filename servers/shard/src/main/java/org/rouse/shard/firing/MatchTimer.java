@@ -25,6 +25,8 @@ final class MatchTimer {
     private long lastSinceUs = Track.EVER_US;
     private long lastObservedUs = Track.EVER_US;
     private int restarts;
+    private long datedUs = Track.EVER_US;
+    private long latestUs = Track.EVER_US;
 
     MatchTimer(Trigger trigger) {
         this.trigger = trigger;
@@ -40,6 +42,7 @@ final class MatchTimer {
         long observedUs = observedSinceUs(timeline, match);
         countRestart(observedUs);
         sinceUs = Math.max(sinceUs, observedUs);
+        sinceUs = latestUs(timeline, sinceUs);
         Mark mark = trigger.tenure.state().mark(trigger.id);
         if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
             floorUs = mark.getSinceSteadyUs();
@@ -86,6 +89,19 @@ final class MatchTimer {
                     .log()
                     .record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));
         }
+    }
+
+    /** The latest time at which a match can have begun that is dated so. */
+    private long latestUs(MatchTimeline timeline, long sinceUs) {
+        if (sinceUs != datedUs) {
+            datedUs = sinceUs;
+            latestUs = sinceUs;
+            for (Track track : timeline.tracks) {
+                long atMostUs = sinceUs + trigger.firings.watermarks.earlyByUs(track.bag());
+                latestUs = Math.max(latestUs, Math.min(atMostUs, trigger.tenure.steadyUs()));
+            }
+        }
+        return latestUs;
     }
 
     /** The end of the last time in which the match rested on a line that nobody watched. */

@@ -38,6 +38,7 @@ public final class Watermarks {
     private final Cells cells;
     private final Map<String, Hearing> hearings = new HashMap<>();
     private final Map<String, Long> fedUs = new HashMap<>();
+    private final Map<String, Long> earlyByUs = new HashMap<>();
     private final Map<String, Integer> gapsInPauses = new HashMap<>();
     private final Set<String> askedAbroad = new TreeSet<>();
 
@@ -78,6 +79,15 @@ public final class Watermarks {
                         && !tenure.state().device(bag).isSampledBeforeAnOutage()
                 ? Math.max(untilUs, tenure.state().device(bag).sampledUs())
                 : untilUs;
+    }
+
+    void datedEarlyBy(String building, long atMostUs) {
+        earlyByUs.put(building, atMostUs);
+    }
+
+    /** By how much the bag's newest change may be dated too early. Only another building's can be. */
+    long earlyByUs(String bag) {
+        return tenure.plan().imports(bag) ? earlyByUs.getOrDefault(Names.building(bag), 0L) : 0;
     }
 
     /** The watermark that the bag had before the gap that its newest sample tells of. */

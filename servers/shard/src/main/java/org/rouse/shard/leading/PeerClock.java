@@ -36,6 +36,11 @@ final class PeerClock {
         return leastLagUs == null ? null : Long.valueOf(leastLagUs + (nowUs - heardUs) / DRIFT);
     }
 
+    /** By how much {@link #toOwnUs} may be too early, since the two ways need not be equal. */
+    long earlyByUs() {
+        return leastLagUs == null ? 0 : leastLagUs - offsetUs;
+    }
+
     /** Null before the first message that has a time. */
     @Nullable
     Long toOwnUs(long itsUs) {

@@ -129,6 +129,11 @@ public final class ShardSender {
         return ownUs == null ? null : Long.valueOf(Math.min(ownUs, tenure.steadyUs()));
     }
 
+    /** By how much {@link #toOwnUs} may be too early. */
+    public long earlyByUs(String building) {
+        return peer(building).clock.earlyByUs();
+    }
+
     /** The shard has stopped answering. Nothing should be held for it until it is heard again. */
     public void suspect(String building) {
         peer(building).suspect = true;

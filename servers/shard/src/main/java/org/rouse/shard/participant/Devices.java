@@ -363,6 +363,8 @@ public final class Devices implements Cells.Listener {
         long takenUs = sample.hasAfterPreviousMs()
                 ? Math.min(tenure.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
                 : tenure.steadyUs() - sample.getAgeMs() * 1000;
+        // A change that its rules have yet to see must not share this sample's earlier date.
+        tenure.agenda().matchNow();
         backlogs.logged(name, takenUs);
         boolean lostCount = state.hasLostCount(sample);
         // The first boot is that of a join, which has been judged.
