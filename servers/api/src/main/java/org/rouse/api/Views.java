@@ -21,6 +21,7 @@ import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
+import org.rouse.site.Place;
 
 /** What the cluster says, in the shapes of openapi.yaml. */
 final class Views {
@@ -135,6 +136,7 @@ final class Views {
         json.writeNumberField("failures_to_spare", status.margin().failuresToSpare());
         JsonWriter.objects(json, "coordinators", status.coordinators(), node -> {
             json.writeStringField("name", node.name());
+            place(json, node.place());
             json.writeBooleanField("up", node.up());
             json.writeBooleanField("leaving", node.leaving());
             json.writeNumberField("replicas", node.replicas());
@@ -144,9 +146,17 @@ final class Views {
             JsonWriter.textOrNull(json, "url", node.apiUrl());
             JsonWriter.textOrNull(json, "release", node.release());
         });
+        JsonWriter.objects(json, "rooms", status.margin().rooms(), room -> {
+            place(json, room.place());
+            JsonWriter.strings(json, "coordinators", room.coordinators());
+            JsonWriter.strings(json, "loss_stops", room.stops());
+            json.writeBooleanField("loss_stops_catalog", room.stopsCatalog());
+        });
         JsonWriter.strings(json, "former_buildings", status.formerBuildings());
         JsonWriter.objects(json, "buildings", status.buildings(), building -> {
             json.writeStringField("name", building.name());
+            JsonWriter.textOrNull(json, "site", building.site());
+            json.writeBooleanField("moving", building.moving());
             JsonWriter.strings(json, "members", building.members());
             ShardStatus shard = building.status();
             if (shard == null) {
@@ -156,6 +166,11 @@ final class Views {
                 shard(json, shard);
             }
         });
+    }
+
+    private static void place(JsonGenerator json, Place place) throws IOException {
+        JsonWriter.textOrNull(json, "site", place.site());
+        JsonWriter.textOrNull(json, "room", place.room());
     }
 
     private static void map(JsonGenerator json, String name, Map<?, ?> entries) throws IOException {

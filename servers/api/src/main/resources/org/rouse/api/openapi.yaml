@@ -857,14 +857,26 @@ components:
         failures_to_spare: {type: integer, description: How many more coordinators may fail with every shard going on.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         buildings: {type: array, items: {$ref: "#/components/schemas/Building"}}
+        rooms: {type: array, items: {$ref: "#/components/schemas/Room"}}
         former_buildings:
           type: array
           items: {type: string}
           description: Those that only an earlier site had. Each keeps its history, and is among the buildings while it has an alarm to acknowledge.
+    Room:
+      type: object
+      description: A machine room that the cluster file names.
+      properties:
+        site: {type: string, nullable: true}
+        room: {type: string}
+        coordinators: {type: array, items: {type: string}}
+        loss_stops: {type: array, items: {type: string}, description: "The buildings that serve now, and would stop if this room were lost."}
+        loss_stops_catalog: {type: boolean}
     Coordinator:
       type: object
       properties:
         name: {type: string}
+        site: {type: string, nullable: true, description: Null in the data centres.}
+        room: {type: string, nullable: true}
         up: {type: boolean}
         leaving: {type: boolean}
         replicas: {type: integer}
@@ -874,9 +886,11 @@ components:
         release: {type: string, nullable: true, description: "The version of its program, while it is up."}
     Building:
       type: object
-      description: Without a leader it has only its name, its members and what it is waiting for.
+      description: Without a leader it has only its name, its place, its members and what it is waiting for.
       properties:
         name: {type: string}
+        site: {type: string, nullable: true, description: "The site that keeps it, or null for the data centres."}
+        moving: {type: boolean, description: Some of its members have yet to be replaced by those that it should have.}
         members: {type: array, items: {type: string}}
         leader: {type: string, nullable: true}
         waiting_for: {type: string}

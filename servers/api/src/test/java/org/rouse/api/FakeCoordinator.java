@@ -34,6 +34,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.Unit;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 
 /** A cluster whose shards are played by the test: it takes each request from {@link #asked}, and answers it. */
@@ -129,12 +130,13 @@ final class FakeCoordinator implements Coordinator {
                 1,
                 3,
                 name(),
-                List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "", "0.2.0")),
+                List.of(new ClusterStatus.Node(name(), Place.UNSTATED, true, false, 2, 1, "", "0.2.0")),
                 List.of(
-                        new ClusterStatus.Building("b1", List.of(name()), led, ""),
-                        new ClusterStatus.Building("b2", List.of(name()), reachesB2 ? led : null, "a majority")),
+                        new ClusterStatus.Building("b1", "", false, List.of(name()), led, ""),
+                        new ClusterStatus.Building(
+                                "b2", "", false, List.of(name()), reachesB2 ? led : null, "a majority")),
                 formerBuildings(),
-                new ClusterStatus.Margin(1, 0, List.of())));
+                new ClusterStatus.Margin(1, 0, List.of(), List.of())));
     }
 
     @Override

@@ -33,6 +33,7 @@ import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Transport;
 import org.rouse.rules.Names;
 import org.rouse.shard.clients.Warrants;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 
 /** One coordinator: its replicas of the catalog and of shards, and a way to the leaders of all of them. */
@@ -68,7 +69,17 @@ public final class CoordinatorNode implements Coordinator {
         CoordinatorNode node =
                 new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance(), () -> true);
         hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
+        hosting.loop().execute(() -> hosting.places()
+                .keepOnRecord(
+                        hosting,
+                        seat -> node.change(
+                                CatalogRequest.newBuilder().setBy(node.name()).setPlaceCoordinator(seat))));
         return node;
+    }
+
+    /** Takes the places of a cluster file that has changed. */
+    public void setPlaces(Map<String, Place> places) {
+        hosting.places().set(places);
     }
 
     @Override

@@ -57,6 +57,7 @@ import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
+import org.rouse.site.Place;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final DirectoryFile file;
     private final DiskMark mark;
     private final NodeAlarms alarms;
+    private final ListedPlaces places;
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final long[] loadByLoop;
@@ -102,6 +104,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     Hosting(Directory founding, NodeSettings settings, NodeResources resources, NodeListener listener) {
         release = settings.release();
+        places = new ListedPlaces(settings.places());
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
@@ -172,6 +175,15 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     NodeAlarms alarms() {
         return alarms;
+    }
+
+    ListedPlaces places() {
+        return places;
+    }
+
+    @Override
+    public Place listedPlace(String node) {
+        return places.of(node);
     }
 
     long drops() {

@@ -1,8 +1,10 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Map;
 import org.rouse.messages.Release;
 import org.rouse.replication.Sizes;
+import org.rouse.site.Place;
 
 /**
  * What a node is told when it starts.
@@ -12,6 +14,7 @@ import org.rouse.replication.Sizes;
  * @param replicas the members of each group: 3 or 5, or 1 for a lone node
  * @param firstTokenHash {@link TokenGrant#hash} of the secret of {@link TokenGrant#FIRST}
  * @param listsTheFirst whether the cluster file still has a row for the first of the founders
+ * @param places where the cluster file puts the coordinators, by name
  */
 public record NodeSettings(
         List<String> founders,
@@ -19,9 +22,10 @@ public record NodeSettings(
         String firstTokenHash,
         Sizes sizes,
         Release release,
-        boolean listsTheFirst) {
+        boolean listsTheFirst,
+        Map<String, Place> places) {
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
-        this(founders, replicas, firstTokenHash, sizes, release, true);
+        this(founders, replicas, firstTokenHash, sizes, release, true, Map.of());
     }
 
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {
@@ -30,6 +34,10 @@ public record NodeSettings(
 
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash) {
         this(founders, replicas, firstTokenHash, Sizes.DEFAULT);
+    }
+
+    public NodeSettings withPlaces(Map<String, Place> newPlaces) {
+        return new NodeSettings(founders, replicas, firstTokenHash, sizes, release, listsTheFirst, newPlaces);
     }
 
     public NodeSettings {

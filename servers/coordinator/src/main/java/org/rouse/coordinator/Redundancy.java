@@ -3,6 +3,7 @@ package org.rouse.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +32,7 @@ public final class Redundancy {
     private final Set<String> lastUp = new HashSet<>();
 
     /** {@code whole} are those of the ready that have all of the history too. */
-    private record Voters(int majority, List<String> ready, List<String> whole) {
+    private record Voters(String group, int majority, List<String> ready, List<String> whole) {
         boolean needs(String node) {
             List<String> keepers = whole.isEmpty() ? ready : whole;
             return (ready.contains(node) && spare() < 1) || (keepers.contains(node) && whole.size() <= majority);
@@ -81,7 +82,7 @@ public final class Redundancy {
                 .filter(node ->
                         !requireNonNull(staying.get(node)).getCopyingList().contains(lead.getGroup()))
                 .toList();
-        return new Voters(lead.getVotersCount() / 2 + 1, ready, whole);
+        return new Voters(lead.getGroup(), lead.getVotersCount() / 2 + 1, ready, whole);
     }
 
     /** Whether the figures may be too low only because a group is between two leaders. */
@@ -92,6 +93,14 @@ public final class Redundancy {
     /** Whichever nodes they hit. */
     int failuresToSpare() {
         return stalled.isEmpty() ? led.stream().mapToInt(Voters::spare).min().orElse(0) : 0;
+    }
+
+    /** The groups that have a majority, and would have none without these nodes. */
+    List<String> stoppedWithout(Collection<String> nodes) {
+        return led.stream()
+                .filter(voters -> voters.ready.stream().filter(nodes::contains).count() > voters.spare())
+                .map(Voters::group)
+                .toList();
     }
 
     /** Whether some group that has a majority would have none without this node. */

@@ -1,12 +1,14 @@
 package org.rouse.coordinator;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Placement;
@@ -17,6 +19,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.site.Place;
 
 /** Asks every shard's leader for its status, and adds what the heartbeats say. It runs on the node's first loop. */
 final class StatusSurvey {
@@ -63,6 +66,8 @@ final class StatusSurvey {
                 group.name(),
                 new ClusterStatus.Building(
                         group.name(),
+                        group.placement().getSite(),
+                        group.placement().getHoldersCount() > group.placement().getWantedCount(),
                         group.placement().getHoldersList(),
                         reply.hasStatus() ? withClusterAlarms(reply.getStatus()) : null,
                         reply.getUnavailable()));
@@ -118,6 +123,7 @@ final class StatusSurvey {
             Heartbeat beat = hosting.heartbeat(node);
             nodes.add(new ClusterStatus.Node(
                     node,
+                    Places.of(seat),
                     beat != null && !beat.getDiskHangs(),
                     seat.getLeaving(),
                     (int) replicas,
@@ -150,7 +156,27 @@ final class StatusSurvey {
                 directory.getCoordinatorsList().stream()
                         .map(Seat::getNode)
                         .filter(node -> canConnect && redundancy.isSafeToRestart(node))
-                        .toList());
+                        .toList(),
+                rooms(redundancy));
+    }
+
+    private List<ClusterStatus.Room> rooms(Redundancy redundancy) {
+        Map<Place, List<String>> nodesByRoom = new LinkedHashMap<>();
+        directory.getCoordinatorsList().stream()
+                .filter(seat -> !seat.getRoom().isEmpty())
+                .forEach(seat -> nodesByRoom
+                        .computeIfAbsent(Places.of(seat), room -> new ArrayList<>())
+                        .add(seat.getNode()));
+        List<ClusterStatus.Room> rooms = new ArrayList<>();
+        nodesByRoom.forEach((room, nodes) -> {
+            List<String> stops = redundancy.stoppedWithout(nodes);
+            rooms.add(new ClusterStatus.Room(
+                    room,
+                    nodes,
+                    stops.stream().filter(buildings::containsKey).sorted().toList(),
+                    stops.contains(Directories.CATALOG)));
+        });
+        return rooms;
     }
 
     private @Nullable String catalogLeader() {

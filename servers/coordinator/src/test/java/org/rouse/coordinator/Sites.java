@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +25,13 @@ public final class Sites {
                 "devices.csv", "device,gateway,wake_period_s,on_demand\n" + devices,
                 "points.csv", "device,point,role,type,min,max,initial\n" + points,
                 "rules/all.rules", rules));
+    }
+
+    /** With these rows of buildings.csv. */
+    public static SiteFiles kept(SiteFiles site, String buildings) {
+        Map<String, String> files = new HashMap<>(site.files());
+        files.put(SiteFiles.BUILDINGS, "building,site,replicas\n" + buildings);
+        return SiteFiles.of(files);
     }
 
     private static String rows(int count, String row) {

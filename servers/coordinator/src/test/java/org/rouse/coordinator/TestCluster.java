@@ -6,9 +6,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -27,6 +29,7 @@ import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.Sizes;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
+import org.rouse.site.Place;
 
 /** Coordinators with real shards and logs, on one virtual clock. */
 final class TestCluster {
@@ -69,6 +72,10 @@ final class TestCluster {
 
     /** Whether their cluster file has a row for the first. */
     boolean listsTheFirst = true;
+    /** Where their cluster file puts the coordinators. */
+    final Map<String, Place> places = new HashMap<>();
+    /** The sites whose lines are down. */
+    final Set<String> linesDown = new HashSet<>();
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
@@ -87,8 +94,21 @@ final class TestCluster {
         this(founders, replicas, hasSpareLoops, Release.CURRENT);
     }
 
+    /** One founder in each place, which is written as "site/room". */
+    TestCluster(int replicas, List<String> places) {
+        this(places.size(), replicas, false, Release.CURRENT, places);
+    }
+
     /** The last founder runs the given release. */
     TestCluster(int founders, int replicas, boolean hasSpareLoops, Release last) {
+        this(founders, replicas, hasSpareLoops, last, List.of());
+    }
+
+    private TestCluster(int founders, int replicas, boolean hasSpareLoops, Release last, List<String> where) {
+        for (int i = 0; i < where.size(); i++) {
+            String[] parts = where.get(i).split("/", -1);
+            places.put(name(i + 1), new Place(parts[0], parts[1]));
+        }
         this.hasSpareLoops = hasSpareLoops;
         List<String> names =
                 IntStream.rangeClosed(1, founders).mapToObj(TestCluster::name).toList();
@@ -116,6 +136,12 @@ final class TestCluster {
 
     Life life(int number) {
         return Objects.requireNonNull(lives.get(name(number)));
+    }
+
+    private boolean isCut(String from, String to) {
+        String here = places.getOrDefault(from, Place.UNSTATED).site();
+        String there = places.getOrDefault(to, Place.UNSTATED).site();
+        return !here.equals(there) && (linesDown.contains(here) || linesDown.contains(there));
     }
 
     private static boolean bringsDirectory(String mailbox, byte[] message) {
@@ -175,7 +201,8 @@ final class TestCluster {
                                 settings.firstTokenHash(),
                                 sizes,
                                 release,
-                                listsTheFirst),
+                                listsTheFirst,
+                                Map.copyOf(places)),
                         resources,
                         new NodeListener() {
                             @Override
@@ -300,6 +327,7 @@ final class TestCluster {
             if (!dead
                     && to != null
                     && !loses.test(mailbox)
+                    && !isCut(name, node)
                     && !losesTo.test(node, mailbox)
                     && !(node.equals(withholdsDirectoryFrom) && bringsDirectory(mailbox, message))) {
                 to.after(200 + delayUs.applyAsLong(name, mailbox), () -> to.mailboxes

@@ -30,6 +30,11 @@ final class TestOperator {
         apply(1, Sites.of(buildings, ""));
     }
 
+    TestOperator(List<String> places, SiteFiles site) {
+        cluster = new TestCluster(3, places);
+        apply(1, site);
+    }
+
     InstalledSite apply(int via, SiteFiles site) {
         return cluster.await(cluster.node(via).apply(site, "ann", "a test"));
     }

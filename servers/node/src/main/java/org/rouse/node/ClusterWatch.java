@@ -1,8 +1,6 @@
 package org.rouse.node;
 
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.rouse.site.SiteMistakes;
 import org.slf4j.Logger;
@@ -16,18 +14,18 @@ public final class ClusterWatch {
     private ClusterWatch() {}
 
     /** Returns only by being interrupted. While the file has mistakes, the last good addresses stay in force. */
-    public static void follow(
-            Path file, Map<String, InetSocketAddress> first, Consumer<Map<String, InetSocketAddress>> changed)
-            throws InterruptedException {
-        Map<String, InetSocketAddress> known = first;
+    public static void follow(Path file, ClusterFile first, Consumer<ClusterFile> changed) throws InterruptedException {
+        first.warnings().forEach(LOG::warn);
+        ClusterFile known = first;
         String complaint = "";
         while (true) {
             Thread.sleep(PERIOD_MS);
             try {
-                Map<String, InetSocketAddress> read = Addresses.readCluster(file);
+                ClusterFile read = ClusterFile.read(file);
                 complaint = "";
                 if (!read.equals(known)) {
-                    LOG.info("the coordinators' addresses are now {}", read);
+                    LOG.info("the coordinators' addresses are now {}", read.addresses());
+                    read.warnings().forEach(LOG::warn);
                     changed.accept(read);
                     known = read;
                 }

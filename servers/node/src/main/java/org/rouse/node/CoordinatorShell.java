@@ -30,6 +30,7 @@ import org.rouse.replication.Sizes;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.shard.warmup.WarmUp;
+import org.rouse.site.Place;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
             Path credentials,
             Path data,
             Map<String, InetSocketAddress> coordinators,
+            Map<String, Place> places,
             int replicas,
             InetSocketAddress listen,
             InetSocketAddress api,
@@ -80,7 +82,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 credentials.firstTokenHash(),
                 Sizes.DEFAULT,
                 Release.CURRENT,
-                settings.coordinators().containsKey(founders.get(0)));
+                settings.coordinators().containsKey(founders.get(0)),
+                settings.places());
         boolean thrifty = Threads.cores() <= FEW_CORES;
         FileDisk disk = new FileDisk(
                 settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO, task -> Threads.vital("disk", task));

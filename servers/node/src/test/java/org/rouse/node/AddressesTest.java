@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.site.Mistake;
+import org.rouse.site.Place;
 import org.rouse.site.SiteMistakes;
 
 class AddressesTest {
@@ -18,9 +19,22 @@ class AddressesTest {
                 folder.resolve("cluster.csv"),
                 "coordinator,address\ncoordinator-1,127.0.0.1:7501\ncoordinator-2,[::1]:7502\n");
 
-        assertThat(Addresses.readCluster(file).values())
+        assertThat(ClusterFile.read(file).addresses().values())
                 .extracting(address -> address.getAddress().getHostAddress() + " " + address.getPort())
                 .containsExactly("127.0.0.1 7501", "0:0:0:0:0:0:0:1 7502");
+    }
+
+    @Test
+    void aClusterFileMayGiveSitesAndRooms(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("cluster.csv"), """
+                coordinator,address,Site,Room
+                coordinator-1,127.0.0.1:7501,,East
+                coordinator-2,127.0.0.1:7502,North,
+                coordinator-3,127.0.0.1:7503, north ,east
+                """);
+
+        assertThat(ClusterFile.read(file).places().values())
+                .containsExactly(new Place("", "East"), new Place("North", ""), new Place("North", "East"));
     }
 
     @Test
@@ -34,7 +48,7 @@ class AddressesTest {
                 coordinator-5,127.0.0.1:70000
                 """);
 
-        assertThatThrownBy(() -> Addresses.readCluster(file))
+        assertThatThrownBy(() -> ClusterFile.read(file))
                 .isInstanceOfSatisfying(
                         SiteMistakes.class,
                         e -> assertThat(e.mistakes()).extracting(Mistake::line).containsExactly(3L, 4L, 5L, 6L));

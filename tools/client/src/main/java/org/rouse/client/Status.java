@@ -15,6 +15,7 @@ public record Status(
         int replicas,
         int failuresToSpare,
         List<Coordinator> coordinators,
+        List<Room> rooms,
         List<Building> buildings,
         @Nullable List<String> formerBuildings) {
 
@@ -59,6 +60,7 @@ public record Status(
                 replicas,
                 failuresToSpare,
                 coordinators,
+                rooms,
                 filled,
                 formerBuildings);
     }
@@ -67,9 +69,19 @@ public record Status(
         return buildings.stream().filter(building -> building.leader == null).count();
     }
 
-    /** A coordinator, with how many shards it holds and leads. */
+    /** A machine room, and what serves now and would stop if it were lost. */
+    public record Room(
+            @Nullable String site,
+            String room,
+            List<String> coordinators,
+            List<String> lossStops,
+            boolean lossStopsCatalog) {}
+
+    /** A coordinator, with how many shards it holds and leads. One in the data centres has no {@code site}. */
     public record Coordinator(
             String name,
+            @Nullable String site,
+            @Nullable String room,
             boolean up,
             boolean leaving,
             int replicas,
@@ -81,6 +93,8 @@ public record Status(
     /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. {@code health} counts its devices. */
     public record Building(
             String name,
+            @Nullable String site,
+            boolean moving,
             List<String> members,
             @Nullable String leader,
             @Nullable String waitingFor,

@@ -96,11 +96,7 @@ final class Inventory {
             mistakes.add(table.missing());
             return false;
         }
-        Consumer<Row> warnOfHeader = row -> {
-            if (row.number() == 1) {
-                row.header().doubts().forEach(doubt -> warnings.add(table.file(), 0, doubt));
-            }
-        };
+        Consumer<Row> warnOfHeader = row -> row.doubts().forEach(doubt -> warnings.add(table.file(), 0, doubt));
         return table.read(new StringReader(text), warnOfHeader.andThen(rows), mistakes::add);
     }
 

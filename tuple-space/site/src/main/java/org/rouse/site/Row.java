@@ -133,6 +133,11 @@ public final class Row {
         return new BadCell(column + " " + Names.quoted(text(column)) + " " + complaint);
     }
 
+    /** For the first row, the headings that look like a column that is missing. For the others it is empty. */
+    public List<String> doubts() {
+        return number == 1 ? header.doubts() : List.of();
+    }
+
     Header header() {
         return header;
     }

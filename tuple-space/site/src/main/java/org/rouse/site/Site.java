@@ -20,9 +20,10 @@ public final class Site {
     private final List<StoreBag> bags;
     private final List<Rule> rules;
     private final ZoneId timeZone;
+    private final Map<String, Residence> residences;
     private final List<Mistake> warnings;
     private final Map<String, SiteDevice> devicesByName = new HashMap<>();
-    private final SortedSet<String> buildings = new TreeSet<>();
+    private final SortedSet<String> buildings;
 
     Site(
             List<SiteGateway> gateways,
@@ -30,18 +31,26 @@ public final class Site {
             List<StoreBag> bags,
             List<Rule> rules,
             ZoneId timeZone,
+            Map<String, Residence> residences,
             List<Mistake> warnings) {
         this.gateways = List.copyOf(gateways);
         this.devices = List.copyOf(devices);
         this.bags = List.copyOf(bags);
         this.rules = List.copyOf(rules);
         this.timeZone = timeZone;
+        this.residences = Collections.unmodifiableMap(residences);
         this.warnings = List.copyOf(warnings);
         for (SiteDevice device : devices) {
             devicesByName.put(device.name(), device);
-            buildings.add(device.building());
         }
+        buildings = buildingsOf(devices, bags);
+    }
+
+    static SortedSet<String> buildingsOf(List<SiteDevice> devices, List<StoreBag> bags) {
+        SortedSet<String> buildings = new TreeSet<>();
+        devices.forEach(device -> buildings.add(device.building()));
         bags.forEach(bag -> buildings.add(Names.building(bag.name())));
+        return buildings;
     }
 
     public List<SiteGateway> gateways() {
@@ -78,6 +87,15 @@ public final class Site {
     /** The buildings that have a device or a store bag. */
     public SortedSet<String> buildings() {
         return Collections.unmodifiableSortedSet(buildings);
+    }
+
+    /** By building, for those that are not kept as {@link Residence#USUAL}. */
+    public Map<String, Residence> residences() {
+        return residences;
+    }
+
+    public Residence residence(String building) {
+        return residences.getOrDefault(building, Residence.USUAL);
     }
 
     public ZoneId timeZone() {

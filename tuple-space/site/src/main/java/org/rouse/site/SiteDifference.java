@@ -12,6 +12,7 @@ import org.rouse.rules.RuleText;
 /**
  * What applying one site in place of another would add, change and remove, by name.
  *
+ * @param moves the buildings that will be kept elsewhere, each with where
  * @param timeZone the new one, if it differs
  * @param withoutEffect the edits that change nothing on a running cluster, each with the reason
  */
@@ -20,6 +21,7 @@ public record SiteDifference(
         Changes devices,
         Changes bags,
         Changes rules,
+        List<String> moves,
         @Nullable String timeZone,
         List<String> withoutEffect) {
     /** The names of one kind of thing. */
@@ -32,10 +34,21 @@ public record SiteDifference(
                 changes(before, after, Site::devices, SiteDevice::name, device -> device),
                 changes(before, after, Site::bags, StoreBag::name, StoreBag::name),
                 changes(before, after, Site::rules, Rule::name, RuleText::print),
+                before == null ? List.of() : moves(before, after),
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null
                         : after.timeZone().getId(),
                 withoutEffect);
+    }
+
+    private static List<String> moves(Site before, Site after) {
+        return after.buildings().stream()
+                .filter(building -> before.buildings().contains(building))
+                .filter(building -> !before.residence(building).equals(after.residence(building)))
+                .map(building ->
+                        building + " from " + before.residence(building).describe() + " to "
+                                + after.residence(building).describe())
+                .toList();
     }
 
     private static <T> Changes changes(

@@ -29,6 +29,8 @@ final class SiteFolder {
             SiteFiles.DEVICES,
             SiteFiles.POINTS,
             SiteFiles.POINTS,
+            SiteFiles.BUILDINGS,
+            SiteFiles.BUILDINGS,
             SiteFiles.SETTINGS,
             SiteFiles.SETTINGS,
             "site.yml",
@@ -74,6 +76,9 @@ final class SiteFolder {
         }
         if (LOOKS_LIKE_RULES.matcher(lower).matches()) {
             return "rules are read only from rules/NAME.rules; move or rename this file, or end its name in .off to set it aside";
+        }
+        if (lower.matches("building\\.csv|buildings?\\.csv\\.(txt|csv)")) {
+            return "where buildings are kept is read only from buildings.csv; rename this file, or end its name in .off to set it aside";
         }
         return lower.matches("site\\.ya?ml\\.txt") ? "settings are read only from site.yaml; rename this file" : null;
     }

@@ -60,6 +60,7 @@ public final class SiteLoader {
         });
         ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
         Inventory inventory = new Inventory(files, mistakes, warnings);
+        BuildingTable buildings = new BuildingTable(files, mistakes, warnings);
         RuleBook book = new RuleBook(
                 rules.join(),
                 inventory,
@@ -67,6 +68,7 @@ public final class SiteLoader {
                 weight,
                 mistakes,
                 warnings);
+        buildings.checkAgainst(inventory.devices(), book.bags());
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }
@@ -76,6 +78,7 @@ public final class SiteLoader {
                 book.bags(),
                 book.rules(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
+                buildings.residences(),
                 warnings.inOrder());
     }
 

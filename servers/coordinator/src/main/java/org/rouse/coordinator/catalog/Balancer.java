@@ -9,19 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
-import org.rouse.coordinator.proto.Seat;
+import org.rouse.site.Place;
 
 /**
- * Decides where each group should live and who should lead it. The counts of replicas, and of leaders, end up within
- * one of each other on all nodes; once loads have been measured, {@link LeadsByLoad} places the leaders. A placement that is already even is left as it is, since every move costs a snapshot
+ * Decides where each group should live and who should lead it, for one {@link Pool} at a time. No room gets a majority of a group
+ * if that can be avoided. As far as that allows, the counts of replicas, and of leaders, end up within
+ * one of each other on all of the pool's nodes; once loads have been measured, {@link LeadsByLoad} places the leaders. A placement that is already even is left as it is, since every move costs a snapshot
  * and every change of leader aborts what is undecided.
  */
 final class Balancer {
+    private final Pool pool;
     private final List<String> nodes;
-    private final int replicas;
+    private final int usual;
     private final boolean countsLeads;
     private final Predicate<String> mayFill;
     private final Predicate<String> isUp;
@@ -29,13 +34,13 @@ final class Balancer {
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> led = new HashMap<>();
 
-    private Balancer(
-            List<String> nodes, int replicas, boolean countsLeads, Predicate<String> mayFill, Predicate<String> isUp) {
+    private Balancer(Pool pool, int usual, boolean countsLeads, Predicate<String> mayFill, Predicate<String> isUp) {
         this.mayFill = mayFill;
         this.isUp = isUp;
         this.countsLeads = countsLeads;
-        this.nodes = nodes;
-        this.replicas = replicas;
+        this.pool = pool;
+        this.usual = usual;
+        nodes = pool.nodes();
     }
 
     /** A shard that has no founders yet is given them, up or not. No replica is moved to a node that is down. */
@@ -51,23 +56,28 @@ final class Balancer {
     private static Directory balance(
             Directory directory, int replicas, Predicate<String> mayFill, Predicate<String> isUp) {
         boolean measured = directory.getShardsList().stream().anyMatch(shard -> shard.getLoad() > 0);
-        Balancer balancer = new Balancer(
-                directory.getCoordinatorsList().stream()
-                        .filter(seat -> !seat.getLeaving())
-                        .map(Seat::getNode)
-                        .toList(),
-                replicas,
-                !measured,
-                mayFill,
-                isUp);
-        directory.getShardsList().forEach(shard -> balancer.shards.add(balancer.staying(shard)));
-        balancer.spread();
-        List<String> catalog = balancer.staying(directory.getCatalog());
-        balancer.fill(catalog);
-        Directory.Builder next = directory.toBuilder().setCatalog(placed(directory.getCatalog(), catalog));
-        for (int i = 0; i < directory.getShardsCount(); i++) {
-            next.setShards(i, placed(directory.getShards(i), balancer.shards.get(i)));
-        }
+        Places.shortages(directory, replicas).stream().findFirst().ifPresent(shortage -> {
+            throw new Directories.Objection(
+                    shortage + " Add another coordinator there first, or move the building in buildings.csv");
+        });
+        Map<String, List<Integer>> shardsBySite = IntStream.range(0, directory.getShardsCount())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> directory.getShards(index).getSite()));
+        Directory.Builder next = directory.toBuilder();
+        Pool.bySite(directory, replicas).forEach((site, pool) -> {
+            Balancer balancer = new Balancer(pool, replicas, !measured, mayFill, isUp);
+            List<Integer> own = shardsBySite.getOrDefault(site, List.of());
+            balancer.spread(own.stream().map(directory::getShards).toList());
+            for (int i = 0; i < own.size(); i++) {
+                next.setShards(own.get(i), placed(directory.getShards(own.get(i)), balancer.shards.get(i)));
+            }
+            if (site.equals(Place.DATA_CENTRES)) {
+                List<String> catalog = balancer.staying(directory.getCatalog());
+                balancer.fill(catalog, directory.getCatalog());
+                next.setCatalog(placed(directory.getCatalog(), catalog));
+            }
+        });
         return measured ? LeadsByLoad.spread(next.build()) : next.build();
     }
 
@@ -76,15 +86,17 @@ final class Balancer {
      * that has yet to be heard is not dead.
      */
     static Directory keepingTheLiving(Directory directory, Predicate<String> isUp, Predicate<String> wasEverUp) {
-        List<String> living = directory.getCoordinatorsList().stream()
-                .filter(seat -> !seat.getLeaving() && isUp.test(seat.getNode()))
-                .map(Seat::getNode)
-                .toList();
-        Directory.Builder next = directory.toBuilder().setCatalog(keeping(directory.getCatalog(), living, wasEverUp));
-        for (int i = 0; i < directory.getShardsCount(); i++) {
-            next.setShards(i, keeping(directory.getShards(i), living, wasEverUp));
-        }
-        return next.build();
+        Map<String, List<String>> living = new HashMap<>();
+        Pool.bySite(directory, directory.getCatalog().getWantedCount())
+                .forEach((site, pool) ->
+                        living.put(site, pool.nodes().stream().filter(isUp).toList()));
+        UnaryOperator<Placement> keep =
+                group -> keeping(group, living.getOrDefault(group.getSite(), List.of()), wasEverUp);
+        return directory.toBuilder()
+                .setCatalog(keep.apply(directory.getCatalog()))
+                .clearShards()
+                .addAllShards(directory.getShardsList().stream().map(keep).toList())
+                .build();
     }
 
     private static Placement keeping(Placement group, List<String> living, Predicate<String> wasEverUp) {
@@ -115,16 +127,18 @@ final class Balancer {
 
     private List<String> staying(Placement placement) {
         List<String> members = new ArrayList<>(placement.getWantedList());
-        members.retainAll(nodes);
+        members.removeIf(node -> !pool.has(node));
         return members;
     }
 
-    private void spread() {
+    private void spread(List<Placement> placements) {
+        placements.forEach(shard -> shards.add(staying(shard)));
         shards.forEach(members -> count(members, 1));
-        for (List<String> members : shards) {
+        for (int i = 0; i < shards.size(); i++) {
+            List<String> members = shards.get(i);
             boolean isNew = members.isEmpty();
             count(members, -1);
-            fill(members);
+            fill(members, placements.get(i));
             if (isNew) {
                 members.sort(Comparator.comparingInt(this::led));
             }
@@ -141,40 +155,77 @@ final class Balancer {
     }
 
     /** To the number of replicas, up or down. The leader stays, if it is up. */
-    private void fill(List<String> members) {
+    private void fill(List<String> members, Placement group) {
+        int replicas = Places.replicas(group, usual);
+        Comparator<String> burden = Comparator.comparingInt((String node) -> pool.neighbours(members, node))
+                .thenComparingInt(this::held);
         while (members.size() > replicas) {
             members.remove(members.stream()
                     .filter(isUp.negate())
                     .findFirst()
-                    .orElseGet(() ->
-                            Collections.max(members.subList(1, members.size()), Comparator.comparingInt(this::held))));
+                    .orElseGet(() -> Collections.max(members.subList(1, members.size()), burden)));
         }
+        Predicate<String> mayTake = group.getFoundersCount() == 0 ? mayFill : isUp;
+        int mostInARoom = members.size() < replicas ? pool.mostInARoom(replicas) : replicas;
         while (members.size() < replicas) {
             members.add(nodes.stream()
                     .filter(node -> !members.contains(node))
-                    .min(Comparator.comparing((String node) -> !mayFill.test(node))
-                            .thenComparingInt(this::held)
-                            .thenComparingInt(this::led))
+                    .min(Comparator.comparing((String node) -> !mayTake.test(node))
+                            .thenComparing(node -> pool.neighbours(members, node) >= mostInARoom)
+                            .thenComparing(load()))
                     .orElseThrow());
+        }
+        thinOut(members);
+    }
+
+    /** Moves members out of a room that holds too many: first those that are down, and the leader last. */
+    private void thinOut(List<String> members) {
+        List<String> givers = new ArrayList<>(members);
+        Collections.reverse(givers);
+        givers.sort(Comparator.comparing(isUp::test));
+        for (String giver : givers) {
+            if (pool.isCrowded(members, giver)) {
+                nodes.stream()
+                        .filter(isUp)
+                        .filter(taker -> pool.mayReplace(members, giver, taker))
+                        .min(load())
+                        .ifPresent(taker -> members.set(members.indexOf(giver), taker));
+            }
         }
     }
 
+    private Comparator<String> load() {
+        return Comparator.comparingInt(this::held).thenComparingInt(this::led);
+    }
+
     private boolean moveReplica() {
-        Comparator<String> load = Comparator.comparingInt(this::held).thenComparingInt(this::led);
-        String fullest = Collections.max(nodes, load);
-        String emptiest = nodes.stream().filter(isUp).min(load).orElse(fullest);
-        if (held(fullest) - held(emptiest) < 2) {
-            return false;
+        List<String> takers = nodes.stream().filter(isUp).sorted(load()).toList();
+        for (String giver : nodes.stream().sorted(load().reversed()).toList()) {
+            for (String taker : takers) {
+                if (held(giver) - held(taker) < 2) {
+                    break;
+                }
+                if (moveReplica(giver, taker)) {
+                    return true;
+                }
+            }
         }
+        return false;
+    }
+
+    private boolean moveReplica(String fullest, String emptiest) {
         String busiest = Collections.max(nodes, Comparator.comparingInt(this::led));
         Predicate<List<String>> shedsLead =
                 shard -> led(busiest) - led(emptiest) >= 2 && led(shard.get(0)) == led(busiest);
         // Best is a shard whose leadership has to move anyway, and otherwise one whose leader stays where it is.
         List<String> members = shards.stream()
-                .filter(shard -> shard.contains(fullest) && !shard.contains(emptiest))
+                .filter(shard -> pool.mayReplace(shard, fullest, emptiest))
                 .max(Comparator.comparing(shedsLead::test)
                         .thenComparing(shard -> !shard.get(0).equals(fullest)))
-                .orElseThrow();
+                .orElse(null);
+        if (members == null) {
+            return false;
+        }
         boolean takesLead = shedsLead.test(members);
         count(members, -1);
         members.set(members.indexOf(fullest), emptiest);

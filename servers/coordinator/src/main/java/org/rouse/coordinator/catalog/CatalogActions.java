@@ -4,10 +4,12 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.Locale;
 import java.util.TreeSet;
 import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Action;
+import org.rouse.site.Place;
 
 /** How changes to the catalog read in the audit trail. */
 final class CatalogActions {
@@ -27,6 +29,12 @@ final class CatalogActions {
             StoredToken token = request.getCreateToken();
             String rights = token.getRole().toLowerCase(Locale.ROOT) + (token.getSafety() ? ", safety" : "");
             return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
+        }
+        if (request.hasPlaceCoordinator()) {
+            Seat seat = request.getPlaceCoordinator();
+            String place =
+                    Place.describe(seat.getSite()) + (seat.getRoom().isEmpty() ? "" : ", room " + seat.getRoom());
+            return ActionLog.action(wallUs, request.getBy(), verb, seat.getNode(), place);
         }
         if (request.hasRestoreRevocations()) {
             return ActionLog.action(wallUs, request.getBy(), verb, "a backup", "");

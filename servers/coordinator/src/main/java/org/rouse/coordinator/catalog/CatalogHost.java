@@ -7,6 +7,7 @@ import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.messages.Release;
+import org.rouse.site.Place;
 
 /** What the catalog needs from the node that hosts it. It is called, and answers, on the catalog's loop. */
 public interface CatalogHost {
@@ -22,6 +23,9 @@ public interface CatalogHost {
 
     /** The node's own copy, which another node may have supplied. */
     Directory directory();
+
+    /** Where this node's cluster file puts that coordinator. */
+    Place listedPlace(String node);
 
     /** Never zero. */
     long randomId();

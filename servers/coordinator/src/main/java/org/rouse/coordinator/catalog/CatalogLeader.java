@@ -67,6 +67,7 @@ final class CatalogLeader {
 
     private @Nullable Change proposed;
     private Loop.Timer ticker = () -> {};
+    private long mayMendUs = Long.MIN_VALUE;
     private boolean stopped;
 
     CatalogLeader(
@@ -142,7 +143,16 @@ final class CatalogLeader {
             case RENEW_CERTIFICATES ->
                 change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates()), result);
             case ADD_COORDINATOR ->
-                change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator(), this::isUp), result);
+                change(
+                        request,
+                        d -> Directories.withCoordinator(
+                                d,
+                                request.getAddCoordinator(),
+                                host.listedPlace(request.getAddCoordinator()),
+                                this::isUp),
+                        result);
+            case PLACE_COORDINATOR ->
+                change(request, d -> Directories.withPlace(d, request.getPlaceCoordinator(), this::isUp), result);
             case REMOVE_COORDINATOR ->
                 change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator(), this::isUp), result);
             case SET_REPLICAS ->
@@ -401,11 +411,25 @@ final class CatalogLeader {
                 change(0, directory -> upgraded, null, result -> {});
             }
         }
+        mendPlacement();
         Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
         if (loads != null) {
             change(0, directory -> LeadsByLoad.spread(LoadWatch.withLoads(directory, loads)), null, result -> {});
         }
         tickAfter(waiters.isEmpty() ? TICK_US : BUSY_TICK_US);
+    }
+
+    /** A group is misplaced after the founding, and after it had to make do with the nodes that were up. */
+    private void mendPlacement() {
+        if (proposed != null || !queue.isEmpty() || loop.nowUs() < mayMendUs) {
+            return;
+        }
+        mayMendUs = loop.nowUs() + SECOND_US;
+        Directory now = state.directory();
+        Directory mended = Places.isAnyMisplaced(now) ? Balancer.balance(now, this::isUp) : now;
+        if (!mended.equals(now)) {
+            change(0, directory -> mended, null, result -> {});
+        }
     }
 
     private void tickAfter(long delayUs) {

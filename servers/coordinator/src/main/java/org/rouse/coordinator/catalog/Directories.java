@@ -2,6 +2,7 @@ package org.rouse.coordinator.catalog;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -15,6 +16,8 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.rules.Names;
+import org.rouse.site.Place;
+import org.rouse.site.Residence;
 
 /** Every change that can be made to a directory, as a function. One that is not allowed throws {@link Objection}. */
 public final class Directories {
@@ -61,7 +64,12 @@ public final class Directories {
     }
 
     static Directory withSite(
-            Directory directory, long version, Set<String> buildings, CompiledSite site, Predicate<String> isUp) {
+            Directory directory,
+            long version,
+            Set<String> buildings,
+            Map<String, Residence> residences,
+            CompiledSite site,
+            Predicate<String> isUp) {
         Directory.Builder next = directory.toBuilder()
                 .setSiteVersion(version)
                 .clearBuildings()
@@ -76,13 +84,14 @@ public final class Directories {
                 next.addShardsBuilder().setGroup(plan.getBuilding());
             }
         }
-        Directory.Builder balanced = Balancer.balance(next.build(), isUp).toBuilder();
+        Directory housed = Places.withResidences(next.build(), residences);
+        Directory.Builder balanced = Balancer.balance(housed, isUp).toBuilder();
         // A node that is down is mostly back soon, so it keeps its share unless a new shard could not begin.
         if (balanced.getShardsList().stream()
                 .skip(directory.getShardsCount())
                 .anyMatch(shard ->
                         shard.getFoundersList().stream().filter(isUp).count() <= shard.getFoundersCount() / 2)) {
-            balanced = Balancer.balance(next.build(), directory.getCatalog().getWantedCount(), isUp).toBuilder();
+            balanced = Balancer.balance(housed, directory.getCatalog().getWantedCount(), isUp).toBuilder();
         }
         for (int i = directory.getShardsCount(); i < balanced.getShardsCount(); i++) {
             balanced.setShards(i, foundedByTheLiving(balanced.getShards(i), isUp));
@@ -138,7 +147,7 @@ public final class Directories {
         return directory.toBuilder().clearTokens().addAllTokens(tokens).build();
     }
 
-    static Directory withCoordinator(Directory directory, String node, Predicate<String> isUp) {
+    static Directory withCoordinator(Directory directory, String node, Place place, Predicate<String> isUp) {
         if (!isCoordinatorName(node)) {
             throw new Objection(Names.quoted(node) + " cannot name a coordinator; use a name like coordinator-4");
         }
@@ -148,7 +157,12 @@ public final class Directories {
         int index = seatOf(directory, node);
         if (index >= 0) {
             return Balancer.balance(
-                    directory.toBuilder().setCoordinators(index, seat).build(), mayGain);
+                    directory.toBuilder()
+                            .setCoordinators(
+                                    index,
+                                    directory.getCoordinators(index).toBuilder().clearLeaving())
+                            .build(),
+                    mayGain);
         }
         if (directory.getCoordinatorsCount() >= MOST_COORDINATORS) {
             throw new Objection("a cluster has at most " + MOST_COORDINATORS + " coordinators; remove one first");
@@ -157,23 +171,35 @@ public final class Directories {
                 .filter(other -> !other.equals(node))
                 .toList();
         return Balancer.balance(
-                directory.toBuilder()
-                        .addCoordinators(seat)
-                        .clearRemoved()
-                        .addAllRemoved(removed)
-                        .build(),
+                Places.withPlace(
+                        directory.toBuilder()
+                                .addCoordinators(seat)
+                                .clearRemoved()
+                                .addAllRemoved(removed)
+                                .build(),
+                        node,
+                        place),
                 mayGain);
     }
 
-    static Directory withLeaving(Directory directory, String node, Predicate<String> isUp) {
+    static Directory withPlace(Directory directory, Seat seat, Predicate<String> isUp) {
+        return Balancer.balance(Places.withPlace(directory, seat.getNode(), Places.of(seat)), isUp);
+    }
+
+    static int requireSeat(Directory directory, String node) {
         int index = seatOf(directory, node);
         if (index < 0) {
             throw new Objection(Names.quoted(node) + " is not one of this cluster's coordinators");
         }
+        return index;
+    }
+
+    static Directory withLeaving(Directory directory, String node, Predicate<String> isUp) {
+        int index = requireSeat(directory, node);
         Directory.Builder next = directory.toBuilder();
         next.getCoordinatorsBuilder(index).setLeaving(true);
         int replicas = directory.getCatalog().getWantedCount();
-        if (staying(next) < replicas) {
+        if (staying(next, directory) < replicas) {
             throw new Objection(
                     "each shard has " + replicas + " replicas, so add another coordinator before removing " + node);
         }
@@ -184,17 +210,24 @@ public final class Directories {
         if (replicas != 3 && replicas != 5) {
             throw new Objection("a shard has 3 or 5 replicas, not " + Integer.toUnsignedString(replicas));
         }
-        long staying = staying(directory);
+        long staying = staying(directory, directory);
         if (staying < replicas) {
             throw new Objection(replicas + " replicas need as many coordinators, and the cluster has " + staying
+                    + (directory.getCoordinatorsList().stream()
+                                    .anyMatch(seat -> !seat.getSite().isEmpty())
+                            ? " for the buildings of no site"
+                            : "")
                     + "; add more first");
         }
         return Balancer.balance(directory, replicas, isUp);
     }
 
-    private static long staying(DirectoryOrBuilder directory) {
+    /** How many stay of those that kept the catalog and the buildings of no site {@code before}. */
+    private static long staying(DirectoryOrBuilder directory, Directory before) {
+        Pool pool =
+                Pool.bySite(before, before.getCatalog().getWantedCount()).getOrDefault(Place.DATA_CENTRES, Pool.EMPTY);
         return directory.getCoordinatorsList().stream()
-                .filter(seat -> !seat.getLeaving())
+                .filter(seat -> !seat.getLeaving() && pool.has(seat.getNode()))
                 .count();
     }
 

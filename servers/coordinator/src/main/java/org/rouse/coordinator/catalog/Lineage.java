@@ -40,11 +40,15 @@ final class Lineage {
                 .filter(Objects::nonNull)
                 .mapToInt(Heartbeat::getNewestVersion)
                 .reduce(host.release().newestVersion(), Math::min);
-        return founding.toBuilder()
+        Directory first = founding.toBuilder()
                 .setVersion(dated(wallUs))
                 .setClusterVersion(version)
                 .setCluster(ClusterIds.atFounding(host.randomId()))
                 .build();
+        for (Seat seat : founding.getCoordinatorsList()) {
+            first = Places.withPlace(first, seat.getNode(), host.listedPlace(seat.getNode()));
+        }
+        return first;
     }
 
     /** At the newest version that every coordinator knows. The identity waits until each has shown what its disk is known by. */

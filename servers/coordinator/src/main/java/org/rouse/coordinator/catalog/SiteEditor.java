@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -37,6 +38,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.platform.Loop;
 import org.rouse.site.Mistake;
+import org.rouse.site.Residence;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
@@ -130,7 +132,7 @@ final class SiteEditor {
             Runnable next = compile(
                     edit,
                     plans,
-                    ClusterVersions.of(directory),
+                    directory,
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
                             : compiled(
@@ -146,16 +148,20 @@ final class SiteEditor {
     }
 
     // This runs in the background, and gives back what is to be done on the loop.
-    private Runnable compile(Edit edit, List<StoredPlan> plans, int clusterVersion, Supplier<Draft> work) {
+    private Runnable compile(Edit edit, List<StoredPlan> plans, Directory directory, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
+            List<String> objections = Places.objections(directory, draft.residences);
+            if (!objections.isEmpty()) {
+                return () -> refuse(edit, CatalogLeader.mistakes(objections));
+            }
             RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
             Consumer<Result> refusal = why -> refuse(edit, why);
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
             List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
-            TupleLosses losses = new TupleLosses(changes, edit.consent, clusterVersion);
+            TupleLosses losses = new TupleLosses(changes, edit.consent, ClusterVersions.of(directory));
             Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses));
             RenameNotice notice = RenameNotice.newBuilder()
                     .setEdit(edit.id)
@@ -214,6 +220,7 @@ final class SiteEditor {
         return new Draft(
                 version,
                 site.buildings(),
+                site.residences(),
                 unsettled ? Lineage.withEveryPlan(compiled, plans, version) : compiled,
                 SiteSummary.newBuilder()
                         .setDevices(site.devices().size())
@@ -227,6 +234,7 @@ final class SiteEditor {
         return new Draft(
                 version,
                 new TreeSet<>(directory.getBuildingsList()),
+                Places.residences(directory),
                 new CompiledSite(refit.changedPlans(), refit.book(), directory.getCellsList()),
                 SiteSummary.newBuilder().setDevices(refit.devices()).setRules(refit.rules()));
     }
@@ -299,6 +307,7 @@ final class SiteEditor {
                         replaces ? d.toBuilder().setReplacesALostCluster(true).build() : d,
                         version,
                         draft.buildings,
+                        draft.residences,
                         compiled,
                         leader::isUp),
                 change,
@@ -342,7 +351,11 @@ final class SiteEditor {
     }
 
     private record Draft(
-            long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {}
+            long version,
+            SortedSet<String> buildings,
+            Map<String, Residence> residences,
+            CompiledSite compiled,
+            SiteSummary.Builder summary) {}
 
     /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
     private record Edit(

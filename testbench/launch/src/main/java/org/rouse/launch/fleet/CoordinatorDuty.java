@@ -3,6 +3,7 @@ package org.rouse.launch.fleet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ final class CoordinatorDuty implements Worker.Duty {
                         Credentials.coordinatorFolder(Path.of(briefing.getCredentialsFolder()), job.getNumber()),
                         Path.of(briefing.getDataFolder()),
                         Layouts.coordinators(briefing.getLayout()),
+                        Map.of(),
                         briefing.getLayout().getReplicas(),
                         new InetSocketAddress(host, job.getPort()),
                         new InetSocketAddress(host, job.getApiPort()),

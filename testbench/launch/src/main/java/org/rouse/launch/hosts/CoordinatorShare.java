@@ -3,6 +3,7 @@ package org.rouse.launch.hosts;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.rouse.launch.fleet.RunClock;
@@ -34,6 +35,7 @@ final class CoordinatorShare {
                             Credentials.coordinatorFolder(share.credentials(), machine.coordinator()),
                             share.data(),
                             share.hosts().coordinators(),
+                            Map.of(),
                             link.cue().getReplicas(),
                             machine.address(),
                             machine.api(),

@@ -16,9 +16,11 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.coordinator.CoordinatorNode;
 import org.rouse.network.NodeCredentials;
 import org.rouse.node.Addresses;
+import org.rouse.node.ClusterFile;
 import org.rouse.node.ClusterWatch;
 import org.rouse.node.CoordinatorShell;
 import org.rouse.node.Threads;
+import org.rouse.site.Place;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,14 +48,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
             names = "--cluster",
             required = true,
             paramLabel = "FILE",
-            description = "A table of coordinator,address. It is read again while the node runs.")
+            description =
+                    "A table of coordinator,address and optionally site,room. It is read again while the node runs.")
     private Path cluster;
 
     @Option(
             names = "--replicas",
             paramLabel = "N",
             description =
-                    "Members of each shard when the cluster is founded, the same on every node: 5, 3, or 1 for a lone node. The default is 5, or 3 if fewer coordinators are listed.")
+                    "Members of each shard when the cluster is founded, the same on every node: 5, 3, or 1 for a lone node. The default is 5, or 3 if fewer coordinators are listed without a site.")
     private @Nullable Integer replicas;
 
     @Option(
@@ -85,8 +88,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String name = NodeCredentials.load(credentials).identity().name();
-        Map<String, InetSocketAddress> coordinators = Addresses.readCluster(cluster);
-        InetSocketAddress listed = coordinators.get(name);
+        ClusterFile file = ClusterFile.read(cluster);
+        InetSocketAddress listed = file.addresses().get(name);
         if (listed == null) {
             throw Exit.badInput(credentials + " is for " + name + ", which " + cluster + " does not list");
         }
@@ -95,8 +98,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 new CoordinatorShell.Settings(
                         credentials,
                         data,
-                        coordinators,
-                        replicas != null ? replicas : defaultReplicas(coordinators.size()),
+                        file.addresses(),
+                        file.places(),
+                        replicas != null ? replicas : defaultReplicas(file),
                         own,
                         Addresses.parse(api),
                         CoordinatorShell.Rigging.NONE),
@@ -113,19 +117,27 @@ public final class CoordinatorCommand implements Callable<Integer> {
             List<String> forced = shell.node().forceRecovery().join();
             output.progress(forced.isEmpty() ? "no group was forced" : "forced " + String.join(", ", forced));
         }
-        ClusterWatch.follow(cluster, coordinators, shell.transport()::setCoordinators);
+        ClusterWatch.follow(cluster, file, newer -> {
+            shell.transport().setCoordinators(newer.addresses());
+            shell.node().setPlaces(newer.places());
+        });
         return Exit.FINE;
     }
 
     /** A lone node is founded only if that is asked for. One that has its cluster ignores the number. */
-    private int defaultReplicas(int listed) throws IOException {
-        if (listed < 3 && Files.isDirectory(data)) {
+    private int defaultReplicas(ClusterFile listed) throws IOException {
+        if (listed.addresses().size() < 3 && Files.isDirectory(data)) {
             try (Stream<Path> files = Files.list(data)) {
                 if (files.map(file -> String.valueOf(file.getFileName())).anyMatch(CoordinatorNode::showsCluster)) {
                     return 1;
                 }
             }
         }
-        return listed >= 5 ? 5 : 3;
+        return listed.places().values().stream()
+                                .filter(place -> place.site().equals(Place.DATA_CENTRES))
+                                .count()
+                        >= 5
+                ? 5
+                : 3;
     }
 }

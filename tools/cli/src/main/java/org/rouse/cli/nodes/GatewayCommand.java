@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.node.Addresses;
+import org.rouse.node.ClusterFile;
 import org.rouse.node.ClusterWatch;
 import org.rouse.node.GatewayShell;
 import org.rouse.node.Threads;
@@ -62,12 +63,12 @@ public final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Map<String, InetSocketAddress> coordinators = Addresses.readCluster(cluster);
+        ClusterFile file = ClusterFile.read(cluster);
         GatewayShell shell = GatewayShell.start(
-                new GatewayShell.Settings(credentials, coordinators, radios(), protocol.protocol(), data),
+                new GatewayShell.Settings(credentials, file.addresses(), radios(), protocol.protocol(), data),
                 new Threads(UnaryOperator.identity()));
         output.result(Map.of("gateways", shell.names()), () -> "running " + String.join(", ", shell.names()));
-        ClusterWatch.follow(cluster, coordinators, shell::setCoordinators);
+        ClusterWatch.follow(cluster, file, newer -> shell.setCoordinators(newer.addresses()));
         return Exit.FINE;
     }
 

@@ -73,7 +73,7 @@ public final class StatusCommand implements Callable<Integer> {
                 + (status.failuresToSpare() == 0
                         ? "NO more failures"
                         : Output.count(status.failuresToSpare(), "more failure"))
-                + ".\n\n" + nodes + "\n\n";
+                + ".\n\n" + nodes + "\n\n" + PlaceTables.of(status);
         if (knowsNothing(status)) {
             return heading
                     + "It knows of no site, and cannot tell whether there is one until it reaches the catalog's leader.";

@@ -44,7 +44,7 @@ class AlarmWatchTest {
     }
 
     private static Status status(long siteVersion, @Nullable String catalogLeader, Status.Building... buildings) {
-        return new Status(NODE, siteVersion, 3, catalogLeader, 3, 1, List.of(), List.of(buildings), null);
+        return new Status(NODE, siteVersion, 3, catalogLeader, 3, 1, List.of(), List.of(), List.of(buildings), null);
     }
 
     private static Status.Building building(@Nullable String leader, long term, String... kinds) {
@@ -52,6 +52,7 @@ class AlarmWatchTest {
                 .map(kind -> new Status.Alarm(kind, "b1/x", "", null, "c1", 1, true, true, false, false, null, null))
                 .toList();
         return new Status.Building(
-                "b1", List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null, alarms);
+                "b1", null, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
+                alarms);
     }
 }

@@ -1,0 +1,66 @@
+package org.rouse.cli.watching;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.terminal.Columns;
+import org.rouse.client.Status;
+
+/** The part of the status that tells of sites and machine rooms. It is empty for a cluster that names none. */
+final class PlaceTables {
+    private static final int NAMES_SHOWN = 8;
+
+    private PlaceTables() {}
+
+    static String of(Status status) {
+        return sites(status) + rooms(status);
+    }
+
+    private static String sites(Status status) {
+        if (status.coordinators().stream().allMatch(node -> node.site() == null)) {
+            return "";
+        }
+        Map<String, List<Status.Building>> buildings =
+                status.buildings().stream().collect(Collectors.groupingBy(building -> name(building.site())));
+        Columns rows = new Columns("site", "coordinators up", "buildings");
+        status.coordinators().stream()
+                .collect(Collectors.groupingBy(node -> name(node.site()), TreeMap::new, Collectors.toList()))
+                .forEach((site, nodes) -> {
+                    long up = nodes.stream().filter(Status.Coordinator::up).count();
+                    rows.add(
+                            site,
+                            up + "/" + nodes.size() + (up == 0 ? ", OUT OF REACH" : ""),
+                            some(buildings.getOrDefault(site, List.of()).stream()
+                                    .sorted(Comparator.comparing(building -> !building.moving()))
+                                    .map(building -> building.name() + (building.moving() ? " (moving)" : ""))
+                                    .toList()));
+                });
+        return rows + "\n\n";
+    }
+
+    private static String rooms(Status status) {
+        Columns rows = new Columns("room", "coordinators", "its loss would stop");
+        for (Status.Room room : status.rooms()) {
+            List<String> stops = new ArrayList<>(room.lossStopsCatalog() ? List.of("the catalog") : List.of());
+            stops.addAll(room.lossStops());
+            rows.add(
+                    room.room() + (room.site() == null ? "" : " at " + room.site()),
+                    some(room.coordinators()),
+                    stops.isEmpty() ? "nothing" : some(stops));
+        }
+        return status.rooms().isEmpty() ? "" : rows + "\n\n";
+    }
+
+    private static String name(@Nullable String site) {
+        return site == null ? "(data centres)" : site;
+    }
+
+    private static String some(List<String> names) {
+        return names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
+                + (names.size() > NAMES_SHOWN ? " and " + (names.size() - NAMES_SHOWN) + " more" : "");
+    }
+}

@@ -1,0 +1,58 @@
+package org.rouse.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BuildingTableTest {
+    private static Site load(String buildings) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv", "gateway\nward/gw\n",
+                "devices.csv",
+                        "device,gateway,wake_period_s,on_demand\nward/fan,ward/gw,5,yes\nannex/fan,ward/gw,5,yes\n",
+                "points.csv",
+                        "device,point,role,type,initial\nward/fan,v,actuator,number,0\nannex/fan,v,actuator,number,0\n",
+                "Buildings.csv", buildings)));
+    }
+
+    @Test
+    void aSpreadsheetsSpellingsOfOneSiteAreOneSite() {
+        Site site = load("\uFEFFBuilding;Site;Replicas\r\nward;St  Mary;3,0\r\n;;\r\nannex; st mary ;\r\n");
+
+        assertThat(site.residences())
+                .isEqualTo(Map.of("ward", new Residence("St Mary", 3), "annex", new Residence("St Mary", 0)));
+        assertThat(site.warnings()).isEmpty();
+    }
+
+    @Test
+    void aListOfBuildingsThatSaysNothingOfSitesChangesNothing() {
+        assertThat(load("building,street\nward,High St\nlaundry,Low St\n").residences())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "wart,north,|did you mean ward?",
+                "ward,north,2|is not 3 or 5",
+                "annex,south,|is also on line 2",
+                "ward,-,|is no name"
+            })
+    void aWrongRowIsReportedWithItsLine(String row, String why) {
+        assertThatThrownBy(() -> load("building,site,replicas\nannex,north,\n" + row))
+                .hasMessageContainingAll("buildings.csv:3", why);
+    }
+
+    @Test
+    void aGatewayThatSpansTwoSitesDrawsAWarning() {
+        assertThat(load("building,site\nward,north\n").warnings())
+                .singleElement()
+                .asString()
+                .contains("share the gateway ward/gw");
+    }
+}
