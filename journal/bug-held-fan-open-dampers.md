@@ -6,4 +6,4 @@
 
 **Fix.** Such a transaction waits for the hold, and a `safety` `put` ends lower holds. [Holds, and all or nothing in the plant](holds-and-all-or-nothing.md) has the design.
 
-**Tests.** `InterlockTest`, `HeldAnswersTest`, and the check `whole-in-the-plant` on every seed.
+**Tests.** `HeldOutputTest`, `HeldAnswersTest`, and the check `whole-in-the-plant` on every seed.

@@ -4,7 +4,7 @@
 changed. A `manual` hold also masked a `safety` `put` in silence. [A trial](bug-held-fan-open-dampers.md) showed the first in both one stage and two.
 
 **The check.** `whole-in-the-plant` replays each device's own lines, and asks what is on top once a part is applied. It takes "changes anything else" from the commit's ops and
-`under holds` from the rule's text, and shares no code with the shard's `Interlock`. The soak draws the word, and a family of rules that hold one of two outputs which others command together.
+`under holds` from the rule's text, and shares no code with the shard's `TiedLines`. The soak draws the word, and a family of rules that hold one of two outputs which others command together.
 
 ## Who judges
 
@@ -61,7 +61,7 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 ## What the tests showed
 
 - The check finds the fault in the stored records of 0.1.0 and 0.2.0. Their lab-purge example committed two damper commands under holds, which nobody had noticed. That example now says `under holds`.
-- Of ten planted bugs, two survived at first. Ignoring undecided holds gave no wrong commit, since the second judging caught it, and only woke devices in vain. The other's test had a stage of two lines, which is interlocked anyway. Each has its own test now.
+- Of ten planted bugs, two survived at first. Ignoring undecided holds gave no wrong commit, since the second judging caught it, and only woke devices in vain. The other's test had a stage of two lines, which is tied anyway. Each has its own test now.
 - Seed 20386 found a fault in the first version. A rule that sends a reading on has its sensor vote first in every round but the first, once a rehearsal has passed. A rehearsal cannot judge a step whose
   building has a `hold` in another step. So each look at the hold woke the sensor, about seven times a second, and the rule was then paced for minutes. After a hold has stopped it, a transaction now binds its actions first.
 - A short independent check had 26 aborts for a hold, 15 holds ended by a `safety` put, and 217 ops that named a holder, and passed.
@@ -69,8 +69,6 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 
 ## Left
 
-A `safety` `put` frees the rules that waited for the holds which it ends. On real processes a leak rule shut a gas valve and ended a hold on a fan, and a cooking rule that had waited for that hold opened the valve again
-within a second. Each commit is whole, and any later `put` would do the same, but here the `safety` `put` is the cause. `rouse check` warns of the two `put`s, and a `safety` `hold` is not undone.
-To give the waiting match up would need the time of the `put` in the log and a word back to the rule's home. That was not built.
+A `safety` `put` freed the rules that waited for the holds which it ended, and they undid it. [That is mended](bug-waiting-rule-undoes-safety.md).
 
 A hold that comes after a commit takes its output, as it must. Only a standing invariant between outputs could keep dampers and fan together then.

@@ -32,7 +32,7 @@ class Player:
     def play(self, drills):
         """A drill that cannot finish is on record as such, and the next one goes ahead."""
         for drill in drills:
-            if drill in NEED_VERSION_4 and not self._desk.cluster.has_interlocks:
+            if drill in NEED_VERSION_4 and not self._desk.cluster.guards_holds:
                 continue
             if name_of(drill) in self._names or drill is cluster.after_the_restore:  # The last drills need it.
                 began, end = time.monotonic(), "done"

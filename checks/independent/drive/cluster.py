@@ -30,7 +30,7 @@ class Cluster:
         self._campus, self._folder, self._record, self._program = campus, folder, record, program
         self.credentials = folder / "credentials"
         self.token, self.clocks = None, clocks
-        self.has_interlocks = False
+        self.guards_holds = False
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
         self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
@@ -175,15 +175,15 @@ class Cluster:
                 if node.is_serving:
                     code, body = api.call(n, "GET", "/v1/status")
                     if code == 200:
-                        self._note_interlocks(body)
+                        self._note_hold_guard(body)
                         return body
         return None
 
-    def _note_interlocks(self, status):
+    def _note_hold_guard(self, status):
         """Transactions wait for holds, and may say `under holds`, from cluster version 4."""
-        if not self.has_interlocks and status.get("cluster_version", 0) >= 4:
-            self.has_interlocks = True
-            self._record.note("interlocks")
+        if not self.guards_holds and status.get("cluster_version", 0) >= 4:
+            self.guards_holds = True
+            self._record.note("hold-guard")
 
     def is_safe_to_restart(self, coordinator):
         rows = (self.status() or {}).get("coordinators", [])

@@ -91,7 +91,7 @@ class Workload:
     def hold(self, stamp):
         """No hold stops it."""
         mark, line = self.tied_hold(stamp)
-        return [mark, line + " under holds" * (self._cluster.has_interlocks and not line.startswith("release"))]
+        return [mark, line + " under holds" * (self._cluster.guards_holds and not line.startswith("release"))]
 
     def tied_hold(self, stamp):
         """A release has no value of its own, so the mark tells in which order the pump took these."""

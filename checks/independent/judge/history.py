@@ -61,7 +61,7 @@ class History:
         (self.site,) = self.all("site")
         self.end = max(entry["t"] for entry in entries)
         self.upgraded = min((entry["t"] for entry in self.all("upgrade")), default=-math.inf)  # Until then 0.1.0 ran.
-        self.interlocked = min((entry["t"] for entry in self.all("interlocks")), default=math.inf)  # Cluster version 4.
+        self.guarded = min((entry["t"] for entry in self.all("hold-guard")), default=math.inf)  # Cluster version 4.
         self.initial = {tuple(item) for item in self.site["initial"]}
         self.requests = {entry["key"]: entry for entry in self.all("request")}
         self.stimuli = {(entry["device"], *entry["tuple"]): entry for entry in self.all("stimulus")}

@@ -138,18 +138,18 @@ class _Replay:
 
     def _half_applied(self, commit):
         """Also ends the holds that the commit says it has."""
-        is_interlocked = commit.start > self._history.interlocked + VERSION_SPREADS_S
+        is_guarded = commit.start > self._history.guarded + VERSION_SPREADS_S
         commands = [(op, item) for op, item in commit.ops if item[:2] == (self._device, self._point) and op in ("put", "hold")]
         may_preempt = commit.priority == "safety" and any(op == "put" for op, _ in commands)
         for place in commit.preempted:
             if not may_preempt or place[0] == "safety":
                 yield f"{commit} ended the hold {place}, which was below no `safety` put"
             self._empty(place)
-        if is_interlocked and may_preempt and any(place[0] not in ("base", "safety") for place in self._array):
+        if is_guarded and may_preempt and any(place[0] not in ("base", "safety") for place in self._array):
             yield f"{commit} left lesser holds on {self._device}: {self._array}"
-        if is_interlocked and not any(line.endswith(" under holds") for line in commit.lines):
+        if is_guarded and not any(line.endswith(" under holds") for line in commit.lines):
             yield from (f"{commit} was masked by {self._array}" for _, item in commands if item[2] != self._top())
-        if is_interlocked and commands:
+        if is_guarded and commands:
             yield from self._untold(commit, *commands[0])
 
     def _untold(self, commit, verb, item):

@@ -126,7 +126,7 @@ class Holds(Case):
         self.story.body_of(key)["ops"][1]["held_by"] = {"owner": "client", "priority": "manual", "value": value}
 
     def preempt(self):
-        self.story.note("interlocks", 1)
+        self.story.note("hold-guard", 1)
         self.order(20, "safety", "put", 30, moves_to=30)
         self.story.body_of("k20")["ops"].append(
             {"op": "release", "bag": PUMP, "tuple": ["speed"], "priority": "manual", "owner": "client", "preempts": True}
@@ -141,7 +141,7 @@ class Holds(Case):
         self.breaks()
 
     def test_a_masked_command_beside_another_change_fails_unless_it_may_go_under(self):
-        self.story.note("interlocks", 1)
+        self.story.note("hold-guard", 1)
         self.order(20, "normal", "hold", 30, lasts=" under holds")
         self.name_holder("k20", 50)
         self.breaks()
@@ -150,7 +150,7 @@ class Holds(Case):
         self.breaks("highest-hold-wins")
 
     def test_a_masked_command_must_name_the_hold_that_stands(self):
-        self.story.note("interlocks", 1)
+        self.story.note("hold-guard", 1)
         self.order(20, "normal", "hold", 30, lasts=" under holds")
         self.breaks("highest-hold-wins")
         self.name_holder("k20", 49)
@@ -169,7 +169,7 @@ class Holds(Case):
         self.breaks("ended-holds-are-told")
 
     def test_a_safety_put_that_leaves_a_lesser_hold_fails(self):
-        self.story.note("interlocks", 1)
+        self.story.note("hold-guard", 1)
         self.order(20, "safety", "put", 30, lasts=" under holds")
         self.story.final[PUMP] = [["speed", 30]]
         self.breaks("highest-hold-wins")

@@ -157,4 +157,25 @@ class HeldThroughRepairsTest {
                 .getAnswer()
                 .getDecision();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; get b1/notes (_)"})
+    void aSupersededRuleStillNeedsANewMatchAfterARestore(String takes) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(
+                "put b1/purges (1)",
+                "put b1/lamp (\"on\", 1); put b1/fan (\"speed\", 80)",
+                "> 1000)",
+                "> 1000)" + takes));
+        shop.commit(HOLD + "; put b1/notes (1)");
+        shop.sample("b1/co2", "ppm", 1500);
+        submit(shop, "smoke", SAFETY, "put b1/fan (\"speed\", 9)");
+        shop.pass(5);
+        restoreInANewCluster(shop);
+        assertThat(shop.moves()).doesNotContain("b1/fan 80");
+
+        shop.sample("b1/co2", "ppm", 400);
+        shop.sample("b1/co2", "ppm", 1500);
+        assertThat(shop.moves()).contains("b1/fan 80");
+    }
 }

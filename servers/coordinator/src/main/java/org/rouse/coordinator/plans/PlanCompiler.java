@@ -22,12 +22,12 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.TiedLines;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
@@ -232,7 +232,7 @@ public final class PlanCompiler {
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
             plan(home).addRules(RuleText.print(rule));
-            if (Interlock.isWaivedIn(rule.lines())) {
+            if (TiedLines.isWaivedIn(rule.lines())) {
                 plan(home).setHasUnderHolds(true);
             }
             if (rule.priority() == Priority.SAFETY) {

@@ -13,6 +13,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Explanation;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
@@ -154,11 +155,14 @@ public final class Explainer {
                         ? fault.line()
                         : rule.when().size();
         Mark mark = tenure.state().mark(id);
+        HeldUp held = tenure.state().heldUp(id);
         if (result instanceof Matcher.Fault fault) {
             explanation.addFacts("It cannot fire: " + text(rule.when().get(unmet)) + " cannot be worked out ("
                     + fault.cause() + ").");
         } else if (unmet < rule.when().size()) {
             explanation.addFacts("It does not match: " + text(rule.when().get(unmet)) + " is not met.");
+        } else if (held != null && !held.getWhy().isEmpty() && !held.hasSinceSteadyUs()) {
+            explanation.addFacts("It needs a new match: " + held.getWhy() + ".");
         } else if (mark != null && mark.getFired()) {
             explanation.addFacts("It matches, and has fired for this match.");
         } else if (mark != null && !rule.dwell().isZero()) {

@@ -23,12 +23,12 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Warrant;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
+import org.rouse.rules.TiedLines;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
@@ -182,7 +182,7 @@ public final class Submissions {
                     cause,
                     Reason.INVALID,
                     "a transaction needs a deadline of at most " + Limits.DEADLINE.toSeconds() + " s");
-        } else if (tenure.clusterVersion() < Interlock.CLUSTER_VERSION && Interlock.isWaivedIn(lines)) {
+        } else if (tenure.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(lines)) {
             refuse(
                     cause,
                     Reason.INVALID,

@@ -46,6 +46,9 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer waking;
     private boolean dating;
 
+    /** What the latest firing is to mark. */
+    private Mark started = Mark.getDefaultInstance();
+
     /** Whether the firing is taken for the first of its match, and the bags that may yet show otherwise. */
     private boolean isFirst;
 
@@ -265,6 +268,7 @@ final class MatchTrigger extends Trigger {
         sinceWallUs = since;
         // Taking a tuple ends the match, whatever else may fit.
         Decided.Builder cause = Decided.newBuilder().setMark(mark.setMatching(taken.isEmpty()));
+        started = cause.getMark();
         firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
     }
 
@@ -326,6 +330,14 @@ final class MatchTrigger extends Trigger {
             if (mark != null) {
                 history().committed(mark, isFirst);
             }
+        } else if (decision != null && decision.getReason() == Reason.SUPERSEDED && taken.isEmpty()) {
+            Mark mark =
+                    withValues(Decided.newBuilder().setMark(started), pinned).getMark();
+            tenure.log().record(Fact.newBuilder().setMarked(mark));
+            history().served(mark);
+            firings.failures.cannotAct(rule, decision.getDetail());
+            dropOwed();
+            sinceWallUs = null;
         }
         super.ended(transaction, decision);
     }

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,10 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Verb;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
@@ -33,11 +36,16 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** One rule, its match, and the firings that it has under way. */
 abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueTrigger {
     static final String MATCH_ENDED = "its match ended before the decision";
+
+    /** So many of the tuples that were queued behind a superseded firing get a record each. */
+    private static final int MOST_RECORDED = 256;
 
     final Firings firings;
     final Tenure tenure;
@@ -55,6 +63,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final RuleHours schedule;
     final Repeats repeats;
     final WatchedBags inputs;
+    final HeldMatches held;
 
     /** The watched bag that changed last, and a count of all their changes. */
     String changed;
@@ -105,6 +114,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         restoreWait = new RestoreWait(this, tenure, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
+        held = new HeldMatches(tenure, id, rule);
         inputs = new WatchedBags(this);
         choice = new Choice(tenure, rule, () -> inputs.view(List.of()));
         bags = rule.lines().stream()
@@ -144,6 +154,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             return;
         }
         Matcher.Solution solution = inputs.match();
+
         if (restoreWait.holdsBack(solution != null)) {
             return;
         }
@@ -245,6 +256,16 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     @Override
+    public final void keptWaiting() {
+        held.waits(owed != null ? owed.sinceUs : tenure.steadyUs());
+    }
+
+    @Override
+    public final @Nullable HeldUp heldUp() {
+        return held.forFirings();
+    }
+
+    @Override
     public final OptionalInt cause() {
         return OptionalInt.of(spender.cause());
     }
@@ -328,6 +349,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** The foremost firing has ended so. */
     final void account(@Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            held.committed();
             dropOwed();
             if (!taken.isEmpty()) {
                 history().spent(eventsTakenBy(decision));
@@ -338,6 +360,21 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 history().noteAttempt(owed.matchUs);
             }
         }
+        if (decision != null && decision.getReason() == Reason.SUPERSEDED) {
+            giveUp(decision);
+        }
+    }
+
+    private void giveUp(Decision superseded) {
+        Iterator<Entry> queued = held.waiting(inputs.view(inputs.gone));
+        for (int place = 0; place <= MOST_RECORDED && queued.hasNext(); place++) {
+            Tuple tuple = queued.next().tuple();
+            if (place > 0) {
+                firings.failures.abort(
+                        rule, Reason.SUPERSEDED, superseded.getBag(), superseded.getDetail() + "; it was for " + tuple);
+            }
+        }
+        held.superseded(superseded.getDetail());
     }
 
     final MatchHistory history() {

@@ -62,6 +62,7 @@ final class WatchedBags {
     /** The oldest way to meet the {@code when} lines. */
     Matcher.@Nullable Solution match() {
         gone.removeIf(take -> !isShown(take));
+        trigger.held.follow(() -> withSuperseded(gone));
         return match(gone);
     }
 
@@ -81,6 +82,10 @@ final class WatchedBags {
     }
 
     Bags view(List<? extends Effect> takes) {
+        return trigger.held.passedOver().hiddenIn(withSuperseded(takes));
+    }
+
+    private Bags withSuperseded(List<? extends Effect> takes) {
         Bags heard = lastHeard();
         List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
@@ -45,6 +46,7 @@ public final class HomeTransaction {
     private final Tenure tenure;
     private final AttemptFacts facts;
     private final Standing standing;
+    private final long begunUs;
     // It is a field because Wakeups removes a task by its identity.
     @SuppressWarnings("UnnecessaryLambda")
     private final Runnable wake = () -> wake(true);
@@ -94,6 +96,7 @@ public final class HomeTransaction {
         caution = new Caution(home.lateFailures, work);
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
+        begunUs = tenure.steadyUs();
         standing = new Standing(work.sinceWallUs(), work.urgency(), id);
         deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
         deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
@@ -196,6 +199,23 @@ public final class HomeTransaction {
         return wasHeld;
     }
 
+    /** Null unless a hold has kept it, or its rule, waiting. */
+    @Nullable
+    HeldUp heldUp() {
+        return wasHeld && !work.isRule()
+                ? HeldUp.newBuilder().setSinceSteadyUs(begunUs).build()
+                : work.owner().heldUp();
+    }
+
+    /** A request goes into the log, or the next leader would start it afresh as one that has never waited. */
+    private void keptWaiting() {
+        wasHeld = true;
+        work.owner().keptWaiting();
+        if (!work.isRule()) {
+            announce();
+        }
+    }
+
     int clusterVersion() {
         return tenure.clusterVersion();
     }
@@ -264,7 +284,9 @@ public final class HomeTransaction {
             start();
             return;
         }
-        wasHeld |= why.getHeld();
+        if (why.getHeld()) {
+            keptWaiting();
+        }
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);

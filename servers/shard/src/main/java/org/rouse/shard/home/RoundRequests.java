@@ -3,6 +3,8 @@ package org.rouse.shard.home;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.participant.Bindings;
@@ -86,8 +88,8 @@ final class RoundRequests {
     }
 
     /** A follow-up is one stage of several, however few its lines. */
-    private boolean isInterlocked(int step, Advance.Goal goal) {
-        return (script.interlocked() || transaction.work.cause().getDecision().hasFollows())
+    private boolean isTied(int step, Advance.Goal goal) {
+        return (script.tied() || transaction.work.cause().getDecision().hasFollows())
                 && (step < 0 || script.showsAllClaims(step, goal == Advance.Goal.REHEARSE));
     }
 
@@ -107,7 +109,7 @@ final class RoundRequests {
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setClusterVersion(transaction.clusterVersion())
-                .setInterlocked(isInterlocked(step, goal))
+                .setTied(isTied(step, goal))
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
@@ -118,6 +120,13 @@ final class RoundRequests {
                 .addAllStills(searching ? transaction.stills() : List.of())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+        HeldUp heldUp = transaction.heldUp();
+        if (heldUp != null) {
+            request.setHeldUp(heldUp);
+        }
+        if (transaction.work.urgency() == Urgency.SAFETY) {
+            request.setSafetyRule(transaction.work.cause().getDecision().getRule());
+        }
         if (!share.isHome()) {
             request.addAllWatched(script.watchedIn(share.building));
         } else if (goal == Advance.Goal.VOTE && step >= script.early()) {

@@ -19,9 +19,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Expression;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.TiedLines;
 
 /**
  * A transaction's lines in the order they are bound, cut into steps that each lie in one shard.
@@ -36,7 +36,7 @@ import org.rouse.rules.Names;
  * @param sent those of them that only go from sensors in {@code when} to devices
  * @param width how many devices take part
  * @param staged whether it has {@code then}
- * @param interlocked whether it has to wait for a hold that would mask one of its commands
+ * @param tied whether it has to wait for a hold that would mask one of its commands
  */
 record Script(
         List<Line> lines,
@@ -47,7 +47,7 @@ record Script(
         List<String> sent,
         int width,
         boolean staged,
-        boolean interlocked,
+        boolean tied,
         List<String> homeBags,
         List<String> otherBuildings) {
 
@@ -130,7 +130,7 @@ record Script(
                 SentValues.of(when, actions, devices::contains, sensorsOf),
                 devices.size(),
                 staged,
-                Interlock.ties(when, actions, takesAnEvent),
+                TiedLines.ties(when, actions, takesAnEvent),
                 homeBags,
                 otherBuildings);
         return steps.size() > 1 && phased.mayPassOverAFault() ? phased.asWritten(home) : phased;
@@ -161,22 +161,12 @@ record Script(
         int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
         cut(home, lines.subList(firstAction, lines.size()), false, written);
         return new Script(
-                lines,
-                written,
-                written.size(),
-                false,
-                exact,
-                sent,
-                width,
-                staged,
-                interlocked,
-                homeBags,
-                otherBuildings);
+                lines, written, written.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings);
     }
 
     Script allEarly() {
         return new Script(
-                lines, steps, steps.size(), false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
+                lines, steps, steps.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings);
     }
 
     /**
@@ -337,8 +327,7 @@ record Script(
     Script inOrderOfNames() {
         List<Step> ordered = new ArrayList<>(steps);
         ordered.add(placeByName(), ordered.remove(steps.size() - 1));
-        return new Script(
-                lines, ordered, early, false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
+        return new Script(lines, ordered, early, false, exact, sent, width, staged, tied, homeBags, otherBuildings);
     }
 
     private int placeByName() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.shard.leading.Culprit;
@@ -65,6 +66,14 @@ public record Work(
 
         /** What is set aside if its transaction meets an internal error. */
         default @Nullable Culprit culprit() {
+            return null;
+        }
+
+        /** A hold has stopped one of its rounds. */
+        default void keptWaiting() {}
+
+        /** Of a rule: what holds have done to its matches, in this attempt or in earlier ones. */
+        default @Nullable HeldUp heldUp() {
             return null;
         }
 

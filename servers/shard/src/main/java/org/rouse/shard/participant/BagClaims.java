@@ -17,6 +17,7 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.QueuedTuples;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -198,6 +199,12 @@ final class BagClaims {
                 List<Effect> effects = new ArrayList<>();
                 claims.forEach(claim -> effects.addAll(unseen.contains(claim.branch) ? List.of() : claim.effects));
                 return Overlay.find(found, bag, pattern, effects);
+            }
+
+            @Override
+            public boolean mayTake(String bag, Entry entry) {
+                return !branch.request.hasHeldUp()
+                        || !new QueuedTuples(branch.request.getHeldUp().getSupersededList()).contain(bag, entry);
             }
 
             @Override

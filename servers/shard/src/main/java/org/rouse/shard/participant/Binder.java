@@ -45,7 +45,7 @@ final class Binder {
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
     private final Troubles troubles;
-    private final Interlocks interlocks;
+    private final HoldGuard holdGuard;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -76,7 +76,7 @@ final class Binder {
         this.backlogs = backlogs;
         this.promises = promises;
         owedRoom = new OwedRoom(tenure, claims);
-        interlocks = new Interlocks(tenure, claims);
+        holdGuard = new HoldGuard(tenure, claims);
         rechecks = new Rechecks(tenure, claims);
         passedTuples = new PassedTuples(tenure, claims);
     }
@@ -120,7 +120,7 @@ final class Binder {
         }
         DeadEnds met = ((Searches.Searched) finding).deadEnds();
         List<DeadEnd> own = inStores(met);
-        List<Effect> effects = interlocks.completed(branch, needed(narrowed(branch, solution.effects())));
+        List<Effect> effects = holdGuard.completed(branch, needed(narrowed(branch, solution.effects())));
         Progress stop = objection(branch, effects);
         stop = stop != null ? stop : rechecks.objection(branch, met);
         if (stop != null) {
@@ -219,7 +219,7 @@ final class Binder {
                 devices.put(effect.bag(), device);
             }
         }
-        Progress held = interlocks.objection(branch, effects);
+        Progress held = holdGuard.objection(branch, effects);
         if (held != null) {
             return held;
         }

@@ -19,6 +19,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
+import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Culprit;
@@ -75,7 +76,10 @@ final class Branch {
     final SentCommands commands = new SentCommands();
 
     /** It may commit only because no hold masks its commands. */
-    boolean interlocked;
+    boolean tied;
+
+    /** If a hold has kept it waiting: when it began, on this shard's steady clock. */
+    long heldUpSinceUs = Long.MAX_VALUE;
 
     boolean reachedGoal;
 
@@ -362,8 +366,9 @@ final class Branch {
         return ops;
     }
 
-    Prepared promise() {
+    Prepared promise(int clusterVersion) {
         return Prepared.newBuilder()
+                .setSafetyRule(clusterVersion >= TiedLines.CLUSTER_VERSION ? request.getSafetyRule() : "")
                 .setTxn(txn)
                 .setRound(round)
                 .setToken(token)

@@ -16,7 +16,7 @@ final class BranchEndings {
     private final Admission admission;
     private final ChainLimits chains;
     private final Promises promises;
-    private final Interlocks interlocks;
+    private final HoldGuard holdGuard;
     private final Searches searches;
     private final WideRounds wideRounds;
     private final PartEndings parts;
@@ -38,7 +38,7 @@ final class BranchEndings {
             Admission admission,
             ChainLimits chains,
             Promises promises,
-            Interlocks interlocks,
+            HoldGuard holdGuard,
             Searches searches,
             WideRounds wideRounds,
             PartEndings parts,
@@ -48,7 +48,7 @@ final class BranchEndings {
         this.admission = admission;
         this.chains = chains;
         this.promises = promises;
-        this.interlocks = interlocks;
+        this.holdGuard = holdGuard;
         this.searches = searches;
         this.wideRounds = wideRounds;
         this.parts = parts;
@@ -63,7 +63,7 @@ final class BranchEndings {
         chains.committed(branch);
         resolve(branch, true);
         promises.committed(branch);
-        interlocks.committed(branch);
+        holdGuard.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

@@ -52,7 +52,7 @@ public final class Participant {
     private final BagClaims claims;
     private final Reach reach;
     private final Promises promises;
-    private final Interlocks interlocks;
+    private final HoldGuard holdGuard;
     private final Searches searches;
     private final AwaitedTuples awaited;
     private final StilledBags stilled;
@@ -71,7 +71,7 @@ public final class Participant {
         this.peers = peers;
         claims = new BagClaims(tenure);
         promises = new Promises(tenure);
-        interlocks = new Interlocks(tenure, claims);
+        holdGuard = new HoldGuard(tenure, claims);
         DeviceOrders orders = new DeviceOrders(tenure, cells, claims);
         reach = new Reach(tenure, cells, orders);
         Backlogs backlogs = new Backlogs(tenure);
@@ -106,7 +106,7 @@ public final class Participant {
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
         PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, troubles);
         endings = new BranchEndings(
-                tenure, claims, admission, chains, promises, interlocks, searches, wideRounds, parts, news);
+                tenure, claims, admission, chains, promises, holdGuard, searches, wideRounds, parts, news);
     }
 
     public WideRounds wideRounds() {
@@ -188,6 +188,9 @@ public final class Participant {
                         Protos.text(branch.txn) + " was asked to go on before its lines were bound");
             }
             branch.request = request;
+            if (request.getHeldUp().hasSinceSteadyUs()) {
+                branch.heldUpSinceUs = NewerSafetyCommands.sinceUs(request, tenure, peers);
+            }
             stilled.asked(branch);
             branch.following = following;
             branch.requestedUs = tenure.steadyUs();
@@ -213,7 +216,7 @@ public final class Participant {
     public @Nullable List<Op> readyOps(TxnId txn) {
         Branch branch = branches.get(txn);
         return branch != null && branch.reachedGoal && !branch.request.getGoesOn()
-                ? interlocks.noted(branch, branch.ops())
+                ? holdGuard.noted(branch, branch.ops())
                 : null;
     }
 
@@ -351,7 +354,7 @@ public final class Participant {
                 || (branch.wantsVotes() && !canvasser.review(branch))) {
             return;
         }
-        Progress held = branch.wantsVotes() ? interlocks.objection(branch, List.of()) : null;
+        Progress held = branch.wantsVotes() ? holdGuard.objection(branch, List.of()) : null;
         if (held != null) {
             stop(branch, held);
             return;
@@ -366,7 +369,7 @@ public final class Participant {
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
             branch.prepared = true;
             branch.promised = true;
-            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
+            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));
             branch.awaitLog(tenure.log());
         }
         branch.reachedGoal = true;
@@ -380,7 +383,7 @@ public final class Participant {
         Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared) {
-            done.addAllOps(interlocks.noted(branch, branch.ops()))
+            done.addAllOps(holdGuard.noted(branch, branch.ops()))
                     .addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
         }
         if (branch.prepared && branch.unloggedFacts == 0) {

@@ -60,4 +60,9 @@ final class Rationed implements Bags {
     public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
         return bags.put(bag, tuple, earlier);
     }
+
+    @Override
+    public boolean mayTake(String bag, Entry entry) {
+        return bags.mayTake(bag, entry);
+    }
 }

@@ -102,7 +102,7 @@ final class SentCommands {
     private static boolean isSeenByOthers(BagClaim claim, BagClaims claims) {
         return claims.on(claim.bag).stream()
                 .dropWhile(other -> other != claim)
-                .anyMatch(later -> (claim.movesHolds && later != claim && later.branch.interlocked)
+                .anyMatch(later -> (claim.movesHolds && later != claim && later.branch.tied)
                         || later.effects.stream()
                                 .anyMatch(effect -> !effect.eventual().writes()));
     }

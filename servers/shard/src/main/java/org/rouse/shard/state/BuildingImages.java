@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
@@ -34,6 +35,7 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         state.alarms.writeTo(oversight);
+        state.heldUp.values().forEach(held -> oversight.addHeldUp(shifted(held, -steadyUs)));
         DroppedOutputs.writeTo(state, oversight);
         state.shelves.entries(state.plan.health()).stream()
                 .filter(entry -> !Unjudged.isOne(entry))
@@ -44,6 +46,15 @@ final class BuildingImages {
                 oversight.addRestingBuilder().setRule(rule).setForUs(steadyUs - Math.min(sinceUs, steadyUs)));
         state.plan.devices().keySet().forEach(name -> addSurpluses(oversight, name, state.device(name), steadyUs));
         return oversight.build();
+    }
+
+    static HeldUp shifted(HeldUp held, long byUs) {
+        return held.hasSinceSteadyUs()
+                ? held.toBuilder()
+                        .setSinceSteadyUs(held.getSinceSteadyUs() + byUs)
+                        .setCrossedOutage(true)
+                        .build()
+                : held;
     }
 
     private static void addSurpluses(
@@ -96,6 +107,7 @@ final class BuildingImages {
                         .setCell(spec.getCell())
                         .setAddress(spec.getAddress()))
                 .setIncarnation(state.device(name).incarnation)
+                .addAllSafetyCommands(SafetyCommands.shifted(state.device(name).safetyCommands, -steadyUs))
                 .addAllHolds(state.device(name).holds().stream()
                         .filter(hold -> ActuatorHolds.outlastsAJoin(hold, steadyUs))
                         .map(hold -> remainder(hold, steadyUs))

@@ -11,7 +11,9 @@ import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.DeviceImage;
@@ -79,6 +81,8 @@ public final class DeviceState {
     /** Where its actuators stood when the site dropped them, until it joins with the site's points. */
     List<Tuple> leftStanding = List.of();
 
+    List<SafetyCommand> safetyCommands = List.of();
+
     private DeviceState() {}
 
     static DeviceState unheard() {
@@ -113,6 +117,7 @@ public final class DeviceState {
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
         holds = other.holds;
+        safetyCommands = other.safetyCommands;
         fitting = other.fitting;
         leftStanding = other.leftStanding;
     }
@@ -144,6 +149,7 @@ public final class DeviceState {
                     .dated(hold.getEntry().getId(), 0);
         }
         fitting = image.getFitting();
+        safetyCommands = List.copyOf(image.getSafetyCommandsList());
         leftStanding = image.getLeftStandingList().stream().map(Protos::tuple).toList();
         unreadable = List.copyOf(image.getUnreadableList());
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
@@ -169,6 +175,7 @@ public final class DeviceState {
                 .setUntimedOutage(untimedOutage)
                 .setNextNumber(nextNumber)
                 .addAllHoldings(holds.all())
+                .addAllSafetyCommands(safetyCommands)
                 .setFitting(fitting)
                 .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
@@ -359,6 +366,14 @@ public final class DeviceState {
     /** Among them are timed ones that have run out. */
     public List<Holding> holds() {
         return holds.all();
+    }
+
+    /** The point's last, unless a lesser {@code put} has moved the output since. */
+    public @Nullable SafetyCommand safetyCommand(ValueData point) {
+        return safetyCommands.stream()
+                .filter(command -> command.getTuple().getFields(0).equals(point))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether the device has the hold at this time, or will have once its part is applied. */

@@ -39,6 +39,7 @@ final class Installation {
         state.rests.keySet().retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
         state.cascades.keySet().retainAll(plan.rules().keySet());
+        state.heldUp.keySet().retainAll(plan.rules().keySet());
         state.pasts.keepOnly(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {

@@ -222,6 +222,10 @@ final class MendingFacts {
         }
         state.staged.forgetAll();
         state.marks.clear();
+        state.heldUp.clear();
+        image.getOversight().getHeldUpList().stream()
+                .filter(held -> state.plan.rules().containsKey(held.getRule()))
+                .forEach(held -> state.heldUp.put(held.getRule(), BuildingImages.shifted(held, steadyUs)));
         state.pasts.forgetAll();
         Map<Long, Long> newIds = state.factVersion >= 3 ? GainedOwners.idsByFormer(state.plan.source()) : Map.of();
         for (BuildingImage.Fired fired : image.getFiredList()) {
@@ -243,6 +247,7 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
         device.holds = ActuatorHolds.NONE;
+        device.safetyCommands = SafetyCommands.shifted(image.getSafetyCommandsList(), steadyUs);
         if (state.factVersion >= 3) {
             Snapshots.leaveOutPending(device);
         }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Begun;
@@ -50,6 +51,7 @@ public final class ShardState {
 
     final Map<Long, Moment> moments = new LinkedHashMap<>();
     final Map<Long, Cascade> cascades = new LinkedHashMap<>();
+    final Map<Long, HeldUp> heldUp = new LinkedHashMap<>();
 
     final Copies copies = new Copies(this);
     final HeardBags heard = new HeardBags(this);
@@ -100,6 +102,9 @@ public final class ShardState {
                 DeviceFacts.noteOutage(this, fact.getTookOver());
                 if (fact.getTookOver().getAfterOutage()) {
                     StageTimings.noteOutage(this);
+                    heldUp.replaceAll((rule, held) -> held.toBuilder()
+                            .setCrossedOutage(held.hasSinceSteadyUs())
+                            .build());
                     if (format >= 4) {
                         pasts.noteOutage();
                     } else {
@@ -138,6 +143,13 @@ public final class ShardState {
             case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
             case LOOKED_BACK -> pasts.extend(fact.getLookedBack());
+            case HELD_UP ->
+                heldUp.compute(
+                        fact.getHeldUp().getRule(),
+                        (rule, last) -> fact.getHeldUp().hasSinceSteadyUs()
+                                        || !fact.getHeldUp().getWhy().isEmpty()
+                                ? fact.getHeldUp()
+                                : null);
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
@@ -236,6 +248,10 @@ public final class ShardState {
 
     public @Nullable Mark mark(long rule) {
         return marks.get(rule);
+    }
+
+    public @Nullable HeldUp heldUp(long rule) {
+        return heldUp.isEmpty() ? null : heldUp.get(rule);
     }
 
     public @Nullable Long restingSinceUs(long rule) {

@@ -31,6 +31,7 @@ public final class StateImages {
                 .addAllMarks(state.marks.values())
                 .addAllMoments(state.moments.values())
                 .addAllCascades(state.cascades.values())
+                .addAllHeldUp(state.heldUp.values())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
                 .addAllStaged(state.staged.all())
@@ -79,6 +80,7 @@ public final class StateImages {
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
+        image.getHeldUpList().forEach(held -> state.heldUp.put(held.getRule(), held));
         image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
         image.getCascadesList().forEach(cascade -> state.cascades.put(cascade.getRule(), cascade));
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));

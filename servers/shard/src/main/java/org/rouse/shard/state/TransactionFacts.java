@@ -80,6 +80,13 @@ final class TransactionFacts {
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
+            SafetyCommands.note(
+                    state,
+                    ops,
+                    decided.getUrgency(),
+                    follows == null ? txn : follows.getTxn(),
+                    decided.getDecision().getRule(),
+                    decided.getSteadyUs());
             state.spread.decided(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
             state.alarms.raise(decided, state.factVersion, listener);
@@ -122,6 +129,13 @@ final class TransactionFacts {
                             prepared.getUrgency(),
                             resolved.getSteadyUs(),
                             true));
+            SafetyCommands.note(
+                    state,
+                    prepared.getOpsList(),
+                    prepared.getUrgency(),
+                    prepared.getTxn(),
+                    prepared.getSafetyRule(),
+                    resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
             if (prepared.getStaged()) {
                 state.staged.promise(

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.rules.Priority.MANUAL;
 import static org.rouse.rules.Priority.NORMAL;
 import static org.rouse.rules.Priority.SAFETY;
-import static org.rouse.simulation.cases.InterlockTest.HOLD;
-import static org.rouse.simulation.cases.InterlockTest.PAIR;
-import static org.rouse.simulation.cases.InterlockTest.RELEASE;
-import static org.rouse.simulation.cases.InterlockTest.lab;
-import static org.rouse.simulation.cases.InterlockTest.lines;
+import static org.rouse.simulation.cases.HeldOutputTest.HOLD;
+import static org.rouse.simulation.cases.HeldOutputTest.PAIR;
+import static org.rouse.simulation.cases.HeldOutputTest.RELEASE;
+import static org.rouse.simulation.cases.HeldOutputTest.lab;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import java.util.List;

@@ -67,7 +67,7 @@ final class OneResult {
             return;
         }
         if (!attempt.committed()
-                && !(attempt.follows() != null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
+                && !(attempt.key() == null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
                 && !(attempt.rule() != null && "missed".equals(attempt.reason()))
                 && (attempt.reason() == null
                         || !REASONS.getOrDefault(attempt.outcome(), Set.of()).contains(attempt.reason()))) {

@@ -134,6 +134,8 @@ final class RuleWatch {
     }
 
     void failed(Attempt attempt) {
+        // The record does not say which values or tuples a superseded match had.
+        unsure |= ThenOrder.SUPERSEDED.equals(attempt.reason());
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
@@ -143,7 +145,7 @@ final class RuleWatch {
     /** The samples that ended its last match may have gone with the device's flash. */
     void deviceWiped() {
         fired = lastFiring != null && !Binding.consumes(rule);
-        unsure = fired;
+        unsure |= fired;
     }
 
     void restart(long nowUs) {

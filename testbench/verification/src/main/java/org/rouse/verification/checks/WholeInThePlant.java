@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
@@ -35,6 +38,7 @@ final class WholeInThePlant {
     private final Findings findings;
     private final Sources sources;
     private final Map<String, Commit> commitsByTxn = new HashMap<>();
+    private final Map<List<String>, NavigableMap<Long, Optional<RecordedOp>>> tops = new HashMap<>();
 
     private WholeInThePlant(History history, Findings findings) {
         this.history = history;
@@ -52,6 +56,7 @@ final class WholeInThePlant {
                 check.play(device);
             }
         }
+        new SafetyStands(history, findings, check.sources, check.tops).check();
     }
 
     private void play(DeviceHistory device) {
@@ -66,13 +71,14 @@ final class WholeInThePlant {
                     stacks.values().forEach(stack -> stack.remove(line.id()));
                 }
                 case LAPSE -> stacks.values().forEach(stack -> stack.remove(line.id()));
-                case WIPE -> stacks.clear();
+                case WIPE -> stacks.replaceAll((point, stack) -> new HoldStack());
                 case RESTORE -> {
-                    stacks.clear();
+                    stacks.replaceAll((point, stack) -> new HoldStack());
                     line.held().forEach(entry -> take(stacks, device.claim(entry.id()), line));
                 }
                 default -> {}
             }
+            stacks.forEach((point, stack) -> noteTop(List.of(device.name(), point), stack, line.atUs()));
             CommittedPart part = line.txn() == null ? null : history.part(line.txn(), device.name());
             if (part != null
                     && !part.changes().isEmpty()
@@ -81,6 +87,14 @@ final class WholeInThePlant {
                     && line.equals(part.changes().get(part.changes().size() - 1))) {
                 judge(part, stacks, origins, line);
             }
+        }
+    }
+
+    private void noteTop(List<String> output, HoldStack stack, long atUs) {
+        NavigableMap<Long, Optional<RecordedOp>> changes = tops.computeIfAbsent(output, any -> new TreeMap<>());
+        Optional<RecordedOp> top = Optional.ofNullable(stack.top()).map(Hold::op);
+        if (changes.isEmpty() || !changes.lastEntry().getValue().equals(top)) {
+            changes.put(atUs, top);
         }
     }
 

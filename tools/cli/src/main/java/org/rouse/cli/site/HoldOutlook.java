@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.rules.TiedLines;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -42,7 +42,7 @@ record HoldOutlook(List<String> waiting, List<String> ending) {
 
     /** Nothing outranks a new {@code safety} hold. */
     private static boolean mayWait(Site site, Rule rule, List<Line> course) {
-        return Interlock.ties(rule.when(), course, take -> {
+        return TiedLines.ties(rule.when(), course, take -> {
                     Point point = point(
                             site, take.bag(), take.fields().get(0).condition().only());
                     return point != null && point.role() == Point.Role.EVENT;

@@ -16,4 +16,9 @@ public interface Bags {
     default Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
         return new Effect.Put(bag, new Entry(Long.MIN_VALUE + earlier.size(), tuple), false);
     }
+
+    /** Whether a {@code get} may choose this tuple. */
+    default boolean mayTake(String bag, Entry entry) {
+        return true;
+    }
 }

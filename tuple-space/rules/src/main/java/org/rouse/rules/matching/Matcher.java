@@ -269,7 +269,7 @@ public final class Matcher {
                     return false;
                 }
                 Entry entry = found.next();
-                if (bind(seek, entry.tuple())) {
+                if ((seek.verb() != Line.Verb.GET || bags.mayTake(seek.bag(), entry)) && bind(seek, entry.tuple())) {
                     return take(seek, entry);
                 }
                 unbind();

@@ -1,6 +1,7 @@
 package org.rouse.rules.matching;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -42,6 +43,10 @@ public final class Overlay {
                 entry -> !taken.contains(entry.id())
                         && (replaced.isEmpty()
                                 || !replaced.contains(entry.tuple().get(0))));
+    }
+
+    public static Iterator<Entry> only(Iterator<Entry> entries, Predicate<Entry> kept) {
+        return new Merged(entries, Collections.emptyIterator(), kept);
     }
 
     private static boolean writesTo(String bag, List<Effect> effects) {

@@ -16,8 +16,8 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Priority;
+import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.OutputHolds.Source;
@@ -33,7 +33,7 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /**
- * Keeps holds from leaving a commit half applied in the plant. A branch of an interlocked transaction stops while a hold would mask one
+ * Keeps holds from leaving a commit half applied in the plant. A branch of a tied transaction stops while a hold would mask one
  * of its commands, and a {@code safety} put brings a release for each lower hold on its output.
  *
  * <p>All writes to a device are decided and applied in the order of their claims, so the holds under
@@ -41,13 +41,13 @@ import org.rouse.tuples.Tuple;
  * can happen to a hold meanwhile is its end, and no verdict rests on a hold that can end by itself. A brief hold may turn
  * out to have begun late. The log has that report before the device's vote counts, so the branch is judged again once it has its votes.
  */
-final class Interlocks {
+final class HoldGuard {
     private static final String ALARM_KIND = "hold-ended";
 
     private final Tenure tenure;
     private final BagClaims claims;
 
-    Interlocks(Tenure tenure, BagClaims claims) {
+    HoldGuard(Tenure tenure, BagClaims claims) {
         this.tenure = tenure;
         this.claims = claims;
     }
@@ -90,13 +90,17 @@ final class Interlocks {
     /** Why the branch cannot go on with these {@link #completed} effects beside those that it has, or null. */
     @Nullable
     Progress objection(Branch branch, List<Effect> step) {
-        branch.interlocked |= branch.request.getInterlocked();
-        if (tenure.clusterVersion() < Interlock.CLUSTER_VERSION && Interlock.isWaivedIn(branch.unbound)) {
+        branch.tied |= branch.request.getTied();
+        if (tenure.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(branch.unbound)) {
             return branch.stop(
                     Progress.Status.UNREADY,
                     Reason.DEADLINE,
                     "",
                     "the shard of " + tenure.building() + " has yet to hear that the upgrade is over");
+        }
+        Progress superseded = NewerSafetyCommands.objection(branch, step, tenure, claims);
+        if (superseded != null) {
+            return superseded;
         }
         for (Map.Entry<String, List<Effect>> held : heldDevices(branch, step).entrySet()) {
             String device = held.getKey();
@@ -212,7 +216,7 @@ final class Interlocks {
 
     /** {@code stage} has been played. A {@code safety} put of a later stage will end the lower holds when its turn comes. */
     private static @Nullable Progress masked(Branch branch, OutputHolds holds, List<Op> stage) {
-        for (int index = 0; branch.request.getInterlocked() && index < stage.size(); index++) {
+        for (int index = 0; branch.request.getTied() && index < stage.size(); index++) {
             Op op = stage.get(index);
             boolean mustMove = !op.getUnderHolds()
                     && (op.getVerb() == Verb.HOLD || (op.getVerb() == Verb.PUT && !holds.isUnderOwnHold(op)))
@@ -236,7 +240,7 @@ final class Interlocks {
     /** The devices that the branch writes to and that have a hold or may get one, each with the step's effects on it. */
     private Map<String, List<Effect>> heldDevices(Branch branch, List<Effect> step) {
         Map<String, List<Effect>> held = new LinkedHashMap<>();
-        if (Math.min(tenure.clusterVersion(), branch.request.getClusterVersion()) < Interlock.CLUSTER_VERSION) {
+        if (Math.min(tenure.clusterVersion(), branch.request.getClusterVersion()) < TiedLines.CLUSTER_VERSION) {
             return held;
         }
         for (BagClaim claim : branch.claims.values()) {

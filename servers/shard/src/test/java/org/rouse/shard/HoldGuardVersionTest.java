@@ -11,7 +11,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
 
 /** Holds in a cluster that may still have a coordinator of release 0.3.0, and once it has none. */
-class InterlockVersionTest {
+class HoldGuardVersionTest {
     private static final String PAIR = "put a/fan (\"v\", 80); put a/store (1)";
 
     private final TestCampus campus = new TestCampus(0, 0, 3);

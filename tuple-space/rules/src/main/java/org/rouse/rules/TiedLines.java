@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Tells the transactions that a hold could leave half applied, and that therefore wait for it, from lone commands. */
-public final class Interlock {
+public final class TiedLines {
     /** The cluster version that brought it. An older leader can neither read {@code under holds} nor log a release that has no line. */
     public static final int CLUSTER_VERSION = 4;
 
-    private Interlock() {}
+    private TiedLines() {}
 
     /**
      * Whether the lines change more than one thing, or one thing in several stages. Taking the event that set the rule off does not

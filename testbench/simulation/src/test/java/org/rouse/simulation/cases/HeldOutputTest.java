@@ -22,7 +22,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
 
 /** Transactions that meet holds. In the lines of these tests a single quote stands for a double one. */
-class InterlockTest {
+class HeldOutputTest {
     static final String HOLD = "hold a/fan ('v', 0) as client:janitor";
     static final String RELEASE = "release a/fan ('v') as client:janitor";
     static final String PAIR = "put a/fan ('v', 80); put a/damper ('v', 100)";
@@ -211,15 +211,15 @@ class InterlockTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"put, 80", "hold, 5"})
-    void aRuleThatWaitedForALesserHoldFollowsASafetyPutButNotASafetyHold(String verb, long last) {
+    @ValueSource(strings = {"put", "hold"})
+    void aRuleThatWaitedForALesserHoldUndoesNoSafetyCommand(String verb) {
         Played played = lab().rules(lines("rule purge; when; rd a/co2 ('v', > 1000); do; " + PAIR + "; end"))
                 .request(2_000, "hold", MANUAL, lines(HOLD))
                 .sample(5_000, "a/co2", 1_500, "")
                 .request(12_000, "smoke", SAFETY, lines(verb + " a/fan ('v', 5)"))
                 .play(30);
 
-        assertThat(played.moves("a/fan")).contains(5L).endsWith(last);
+        assertThat(played.moves("a/fan")).containsExactly(0L, 5L);
     }
 
     @Test
