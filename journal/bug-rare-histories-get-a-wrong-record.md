@@ -25,6 +25,8 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 | 300627 | The judge took a true break of 0.1 s between two devices for none. | Mended in the judge. |
 | 9700508 | The record was true. The judge kept only whether any tuple fitted a `none`, so it saw no change when a second came beside the one that a `get` above takes. | Mended in the judge, which now keeps the tuples. |
 | the same lines, beside a late sensor | The shard had the same shortcut. A line's steps kept one tuple, the `get` took it, and a late reading then made a `missed` of a match that never was. | A line keeps one tuple more than the rule takes from its bag. |
+| a short jam of the carrier | A detector that missed a question was `silent` until its next heartbeat, 40 s after its jam. A `safety` rule fires past a silent carrier without asking. | A silent device that a rule watches is asked in its windows until it answers. |
+| 114 | Below `safety` nobody confirmed a break, so one that a dead detector filled gave a repeat with no flag. The judge excused that. | Every rule asks, and flags what is unanswered. The excuse is gone. |
 | three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
 
 ## Wrong guesses
@@ -39,5 +41,4 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 
 At `00dc0371`, none of these has a test yet.
 
-- Of 5,000 new histories of three jammed sensors, two had a match commit again with no cut-off sensor to excuse it. None lost a match or recorded a false one.
 - Of 1,500 ordinary seeds from 9700001, seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.

@@ -25,7 +25,7 @@ A pause is no special case: the steps follow what was heard in it. A new leader 
 | Act only on what is surely true | Devices speak only of changes, so every firing on two sensors would wait for a round of questions. The vote is that round already. |
 | A new radio message for watermarks | Not needed. Every frame carries the device's oldest unlogged samples, so the answer to a probe is a watermark unless a backlog came in the last 1.2 s. Older firmware works. |
 | Flag each commit whose break some alternative had not confirmed | 7 of 500 rooms had flags with no fault at all, since a healthy detector is quiet too. |
-| Ask the other alternatives whenever a fired match ends | **For `safety` rules,** whose devices are probed every 50 s anyway. For others it would be a probe for each sensor at each end of occupancy, so they flag only a device known to be out of reach, and raise `repeat` later. |
+| Ask the other alternatives whenever a fired match ends | **Chosen.** A `safety` rule wakes them, and another asks in their windows, which costs a probe for each sensor at each end of a fired match. At first the others asked nobody, and a dead detector then hid a repeat for good (room 114). The price: a match that begins again within a wake period says `may_be_repeat` with nothing wrong. |
 | A power cut in a fired match changes nothing, as in 0.3.0 | Lost a real second match in silence in 2 of 400 rooms. It now is a doubt. The price: a `safety` rule fires again whenever its only sensor reboots during a match. |
 | Each rule polls for its answers four times a second | At twice its capacity a leader's worst lap fell to 242 commits, where the test demands over 330. One pass in the leader's tick, and no questions that can wait while firings queue, passes it. |
 | Wake calls for every unheard line of a missed match | A `rd all` on 120 sensors then blocked its own bag for 82 s. Over eight are asked only in their windows. |

@@ -22,12 +22,9 @@ class RoomTruthTest {
     }
 
     @Test
-    void belowSafetyARepeatThatNobodyCouldForeseeMustRaiseItsAlarm() {
-        lateHandover("")
-                .commits(60.1, ONE)
-                .breaks(ONCE_A_MATCH, "twice")
-                .alarm("repeat")
-                .isLegal();
+    void belowSafetyTooARepeatMustSaySoThoughItsAlarmFollows() {
+        lateHandover("").commits(60.1, ONE).alarm("repeat").breaks(ONCE_A_MATCH, "twice");
+        lateHandover("").mayRepeat(60.1, ONE, TWO).isLegal();
         handover(-3).commits(31, TWO).alarm("repeat").breaks(ONCE_A_MATCH, "twice");
     }
 
@@ -37,6 +34,13 @@ class RoomTruthTest {
                 .shows(10, ONE, 1)
                 .commits(10.1, ONE);
         quick.shows(30, ONE, 0).shows(30.2, ONE, 1).mayRepeat(30.3, ONE, TWO).isLegal();
+        quick.shows(50, ONE, 0).shows(60, ONE, 1).mayRepeat(60.1, ONE, TWO).breaks(HONEST_DOUBT, "nothing kept it");
+    }
+
+    @Test
+    void anotherRuleMayDoubtABreakOnlyUntilItsAlternativesHaveHadAWindow() {
+        WardRecord quick = new WardRecord("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
+        quick.shows(30, ONE, 0).shows(34, ONE, 1).mayRepeat(34.1, ONE, TWO).isLegal();
         quick.shows(50, ONE, 0).shows(60, ONE, 1).mayRepeat(60.1, ONE, TWO).breaks(HONEST_DOUBT, "nothing kept it");
     }
 

@@ -97,7 +97,9 @@ final class Heartbeats {
         long quietUs = quietUs(device, watch);
         keep(device, tenure.steadyUs() - quietUs);
         boolean inEarnest = quietUs >= heartbeatUs;
-        if (quietUs >= heartbeatUs - leadUs
+        // A rule acts on "silent" without asking again, so that must not outlast its cause.
+        boolean isSilent = HealthFacts.shown(tenure.state(), device.getName()) == Fitness.SILENT;
+        if ((isSilent || quietUs >= heartbeatUs - leadUs)
                 && lookedUs >= watch.notBeforeUs
                 && (lookedUs - watch.askedUs >= ASK_AGAIN_US || (inEarnest && !watch.inEarnest))) {
             watch.askedUs = lookedUs;

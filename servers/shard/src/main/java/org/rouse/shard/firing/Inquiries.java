@@ -94,13 +94,13 @@ final class Inquiries {
                 () -> tenure.steadyUs() - beginUs > HELD_UP_US ? BACKLOGS_US : 0);
     }
 
-    /** Asks whether these bags saw a match end then. That only brings their heartbeats forward, and many wait for their windows as those do. */
+    /** Asks whether these bags saw a match end then. Only a {@code safety} rule wakes them for it. */
     void askAfterEnd(long endUs, List<String> bags) {
         if (!bags.isEmpty()) {
             awaits(
                     new Key(Subject.END, endUs),
                     bags,
-                    bags.size() <= MOST_CALLED,
+                    isSafety && bags.size() <= MOST_CALLED,
                     () -> wakePeriodUs(bags, true) + REACH_US);
         }
     }

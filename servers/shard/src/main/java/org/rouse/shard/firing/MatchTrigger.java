@@ -186,10 +186,9 @@ final class MatchTrigger extends Trigger {
         return Protos.data(new Tuple(List.copyOf(values.values())));
     }
 
-    /** So that the next commit of a {@code safety} rule is in doubt only if an alternative really cannot be heard. */
+    /** So that the next commit is in doubt only if an alternative really cannot be heard. */
     private void askAfterTheEnd(DerivedMatches derived, @Nullable Match match) {
-        Mark last =
-                rule.priority() == Priority.SAFETY && choice.hasAlternatives() ? derived.history.lastCommit() : null;
+        Mark last = choice.hasAlternatives() ? derived.history.lastCommit() : null;
         Match ended = last == null ? null : derived.timeline.matchAt(last.getFiredSteadyUs());
         if (ended != null && !ended.isOpen()) {
             derived.inquiries.askAfterEnd(
@@ -254,11 +253,7 @@ final class MatchTrigger extends Trigger {
             waitFor(restUs);
         } else if (mayFire()) {
             isFirst = due.isFirst;
-            unheard = !carriers.isEmpty()
-                    ? carriers
-                    : bridges.stream()
-                            .filter(bag -> isWorthADoubt(derived.timeline, bag))
-                            .toList();
+            unheard = carriers.isEmpty() ? bridges : carriers;
             start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
@@ -278,13 +273,6 @@ final class MatchTrigger extends Trigger {
         return last == null || last.getFiredSteadyUs() >= untilUs
                 ? List.of()
                 : derived.takeovers.mayHaveBridged(last.getFiredSteadyUs(), untilUs);
-    }
-
-    /** Only a {@code safety} rule asks its alternatives when a match ends. Another's may be quiet for ten minutes with nothing wrong. */
-    private boolean isWorthADoubt(MatchTimeline timeline, String bag) {
-        return rule.priority() == Priority.SAFETY
-                || timeline.tracks.stream().anyMatch(track -> track.bag().equals(bag) && track.wasBlind())
-                || firings.watermarks.isOutOfTouch(bag);
     }
 
     private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {

@@ -31,13 +31,9 @@ public final class Watermarks {
 
     private static final long ASK_AGAIN_US = 1_500_000;
 
-    /** A follower asks another building for its changes four times a second. */
-    private static final long FEED_LOST_US = 2_000_000;
-
     private final Tenure tenure;
     private final Cells cells;
     private final Map<String, Hearing> hearings = new HashMap<>();
-    private final Map<String, Long> fedUs = new HashMap<>();
     private final Map<String, Long> earlyByUs = new HashMap<>();
     private final Map<String, Integer> gapsInPauses = new HashMap<>();
     private final Set<String> askedAbroad = new TreeSet<>();
@@ -150,14 +146,6 @@ public final class Watermarks {
         return sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
     }
 
-    /** Whether anything is known to be wrong with the way to the bag. */
-    boolean isOutOfTouch(String bag) {
-        DeviceSpec device = tenure.plan().devices().get(bag);
-        return device == null
-                ? tenure.steadyUs() - fedUs.getOrDefault(Names.building(bag), Track.EVER_US) > FEED_LOST_US
-                : !cells.reaches(device) || wasLostBy(bag, Long.MAX_VALUE);
-    }
-
     /** Whether the device's health has said since that time that it cannot be heard. */
     boolean wasLostBy(String bag, long atUs) {
         Fitness fitness = HealthFacts.shown(tenure.state(), bag);
@@ -208,7 +196,6 @@ public final class Watermarks {
 
     /** The log has all the changes that the building had made when it gave these answers. */
     void fed(String building, long sentUs, List<Watermark> answers) {
-        fedUs.put(building, tenure.steadyUs());
         answers.forEach(answer -> hearing(answer.getBag()).untilUs = sentUs - answer.getAgeUs());
     }
 

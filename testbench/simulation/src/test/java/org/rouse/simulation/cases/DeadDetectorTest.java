@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import org.rouse.rules.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -93,6 +94,36 @@ class DeadDetectorTest {
                 .sample(60_000, "a/smoke-1", smoke, "");
 
         assertStory(stage, second == null ? new String[] {"committed"} : new String[] {"committed", second});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20})
+    void aDetectorThatWasSilentInAShortJamIsHeardBeforeItsHeartbeatIsDue(int jamS) {
+        Stage stage = firstFire("safety", "when")
+                .fault("at: 12s, do: jam, target: device a/smoke-1, for: " + jamS + "s")
+                .request(13_000, "read", Priority.NORMAL, "rd a/smoke-1 (\"v\", 1)")
+                .sample((22 + jamS) * 1000L, "a/smoke-2", 1, "");
+
+        assertStory(stage, "committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"comfort, when for 10s, 33", "normal, when, 32", "normal, when, 200"})
+    void aCommitAfterABreakThatADeadDetectorMayHaveFilledSaysSo(String priority, String when, int againS) {
+        Stage stage = firstFire(priority, when)
+                .fault("at: 15s, do: kill, target: device a/smoke-2")
+                .sample(25_000, "a/smoke-2", 1, "")
+                .sample(30_000, "a/smoke-1", 0, "")
+                .sample(againS * 1000L, "a/smoke-1", 1, "");
+
+        assertStory(stage, "committed", "may be a repeat [a/smoke-2]");
+    }
+
+    @Test
+    void aBreakThatTheOtherDetectorConfirmsInItsWindowLeavesNoDoubt() {
+        Stage stage = firstFire("normal", "when").sample(30_000, "a/smoke-1", 0, "").sample(37_000, "a/smoke-1", 1, "");
+
+        assertStory(stage, "committed", "committed");
     }
 
     @Test

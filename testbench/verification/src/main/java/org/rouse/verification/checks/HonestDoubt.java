@@ -34,7 +34,7 @@ final class HonestDoubt {
 
     private static final long ANSWERS_WITHIN_US = 2 * Times.SECOND_US;
 
-    /** The devices of a rule that has more are asked in their windows. */
+    /** The devices of a rule that has more, or is below {@code safety}, are asked in their windows. */
     private static final int MOST_WOKEN = 8;
 
     private final History history;
@@ -151,13 +151,13 @@ final class HonestDoubt {
                         .touches(sinceUs, untilUs);
     }
 
-    /** A {@code safety} rule that matches again just after a break does not wait to hear whether another alternative filled it. */
+    /** A rule that matches again just after a break does not wait to hear whether another alternative filled it. */
     private boolean isStillAsked(Rule rule, @Nullable Matches matches, Attempt attempt, String bag) {
-        if (!attempt.committed() || rule.priority() != Priority.SAFETY || !Alternatives.occurIn(rule.when())) {
+        if (!attempt.committed() || !Alternatives.occurIn(rule.when())) {
             return false;
         }
         DeviceHistory device = history.device(bag);
-        boolean inWindow = device != null && history.devicesOf(rule.when()).size() > MOST_WOKEN;
+        boolean inWindow = device != null && (rule.priority() != Priority.SAFETY || history.devicesOf(rule.when()).size() > MOST_WOKEN);
         long askingUs = ANSWERS_WITHIN_US
                 + (inWindow ? Times.micros(requireNonNull(device).spec().wakePeriod()) : 0);
         return matches == null

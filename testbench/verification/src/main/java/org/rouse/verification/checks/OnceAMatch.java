@@ -41,7 +41,6 @@ import org.rouse.verification.room.Truth;
  */
 final class OnceAMatch {
     private static final long MINUTE_US = 60 * Times.SECOND_US;
-    private static final long ALARMED_WITHIN_US = 45 * Times.SECOND_US;
 
     private final History history;
     private final Rule rule;
@@ -65,7 +64,6 @@ final class OnceAMatch {
 
     static void check(History history, Findings findings) {
         JudgedRoom room = new JudgedRoom(history);
-        KnownAlarms alarms = new KnownAlarms(history);
         for (Rule rule : history.scenario().site().rules()) {
             List<Commit> firings = Binding.consumes(rule) ? List.of() : history.firings(rule);
             Matches matches = firings.size() < 2 ? null : room.matchesOf(rule, Binding.signature(rule));
@@ -73,8 +71,7 @@ final class OnceAMatch {
             for (int next = 1; next < firings.size(); next++) {
                 Commit first = firings.get(next - 1);
                 Commit second = firings.get(next);
-                OnceAMatch pair = new OnceAMatch(history, rule, first, second);
-                if (pair.isRepeat(rule, real) && !(matches != null && pair.isOwnedUpTo(rule, matches, alarms))) {
+                if (new OnceAMatch(history, rule, first, second).isRepeat(rule, real)) {
                     findings.add(rule.name() + " committed twice for one match", first.attempt(), second.attempt());
                 }
             }
@@ -90,35 +87,6 @@ final class OnceAMatch {
             return rule.priority() != Priority.SAFETY && !mayBeTwoMatches();
         }
         return !mayBeTwoMatches() || (real != null && heldThroughout(whole, real));
-    }
-
-    /**
-     * Below {@code safety} a shard wakes nobody to confirm a break, so it cannot know that a reading which fills it is held up. Such a
-     * commit states no doubt, and the {@code repeat} alarm is due once that reading is logged.
-     */
-    private boolean isOwnedUpTo(Rule whole, Matches matches, KnownAlarms alarms) {
-        if (rule.priority() == Priority.SAFETY || !mayBeTwoMatches()) {
-            return false;
-        }
-        List<Moment> told =
-                matches.witnessed(null).during(Witness.of(history, whole, first).fromUs(), untilUs);
-        if (told.stream().anyMatch(moment -> moment.truth() != Truth.TRUE)) {
-            return true;
-        }
-        // The reading that set the second commit off is always recent, and is not the one that fills the break.
-        long setOffUs = Witness.of(history, whole, second).fromUs();
-        long knownUs = told.stream()
-                .filter(moment -> moment.atUs() < setOffUs - history.slackUs())
-                .mapToLong(Moment::knownUs)
-                .max()
-                .orElse(told.get(told.size() - 1).knownUs());
-        boolean wasLate = knownUs > Witness.of(history, whole, second).votedUs() - Times.SECOND_US / 2
-                || history.outages().disturbing(FaultLine.Target.COORDINATOR).touches(knownUs, untilUs);
-        return wasLate
-                && (knownUs + ALARMED_WITHIN_US > history.closingUs()
-                        || !alarms.answered(second.home())
-                        || alarms.ofKind("repeat").keySet().stream()
-                                .anyMatch(alarm -> alarm.subject().equals(rule.name())));
     }
 
     /** Where several tuples of a store bag fit, a shard may go from one to another and back. */
