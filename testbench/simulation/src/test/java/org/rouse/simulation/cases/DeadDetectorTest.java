@@ -1,6 +1,5 @@
 package org.rouse.simulation.cases;
 
-import org.rouse.rules.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.rules.Priority;
 
 /** A match that has fired, and that only the last reading of a detector which nobody hears keeps up. */
 class DeadDetectorTest {
@@ -121,7 +121,8 @@ class DeadDetectorTest {
 
     @Test
     void aBreakThatTheOtherDetectorConfirmsInItsWindowLeavesNoDoubt() {
-        Stage stage = firstFire("normal", "when").sample(30_000, "a/smoke-1", 0, "").sample(37_000, "a/smoke-1", 1, "");
+        Stage stage =
+                firstFire("normal", "when").sample(30_000, "a/smoke-1", 0, "").sample(37_000, "a/smoke-1", 1, "");
 
         assertStory(stage, "committed", "committed");
     }

@@ -157,7 +157,9 @@ final class HonestDoubt {
             return false;
         }
         DeviceHistory device = history.device(bag);
-        boolean inWindow = device != null && (rule.priority() != Priority.SAFETY || history.devicesOf(rule.when()).size() > MOST_WOKEN);
+        boolean inWindow = device != null
+                && (rule.priority() != Priority.SAFETY
+                        || history.devicesOf(rule.when()).size() > MOST_WOKEN);
         long askingUs = ANSWERS_WITHIN_US
                 + (inWindow ? Times.micros(requireNonNull(device).spec().wakePeriod()) : 0);
         return matches == null

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -28,7 +27,6 @@ import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
-import org.rouse.verification.room.Moment;
 import org.rouse.verification.room.RoomTimeline;
 import org.rouse.verification.room.Truth;
 
