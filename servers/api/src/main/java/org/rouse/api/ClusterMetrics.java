@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.rouse.coordinator.ClusterStatus;
+import org.rouse.coordinator.DiskUsage;
+import org.rouse.coordinator.SeenCertificate;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -51,6 +54,24 @@ final class ClusterMetrics {
                     figure.isCounter() ? "counter" : "gauge",
                     figure.meaning);
             led.forEach((building, status) -> page.sample(figure.of(status), BUILDING, building));
+        }
+    }
+
+    /** What will run out: disk space, and the certificates that this node has seen. */
+    static void writeUpkeep(PrometheusPage page, List<DiskUsage> disks, List<SeenCertificate> certificates) {
+        page.family("rouse_coordinator_disk_free_bytes", "gauge", "Free space where the coordinator keeps its data");
+        disks.forEach(disk -> page.sample(disk.freeMib() << 20, "coordinator", disk.node()));
+        page.family("rouse_coordinator_disk_size_bytes", "gauge", "The size of that file system");
+        disks.forEach(disk -> page.sample(disk.totalMib() << 20, "coordinator", disk.node()));
+        page.family(
+                "rouse_certificate_expiry_timestamp_seconds",
+                "gauge",
+                "When the node's certificate ends, in Unix time");
+        for (SeenCertificate certificate : certificates) {
+            Instant expires = certificate.expires();
+            if (expires != null && certificate.state() != SeenCertificate.State.REVOKED) {
+                page.sample(expires.getEpochSecond(), "node", certificate.node());
+            }
         }
     }
 

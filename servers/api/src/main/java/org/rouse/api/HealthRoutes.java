@@ -73,6 +73,7 @@ final class HealthRoutes {
                         PrometheusPage page = new PrometheusPage();
                         metrics.writeTo(page);
                         ClusterMetrics.writeStatus(page, status);
+                        ClusterMetrics.writeUpkeep(page, coordinator.disks(), coordinator.certificates());
                         ClusterMetrics.writeCounts(page, replies);
                         call.reply(200, "text/plain; version=0.0.4; charset=utf-8", page.body());
                     });

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.DiskUsage;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SeenCertificate;
@@ -187,6 +188,11 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public CompletableFuture<Void> handOver() {
         return CompletableFuture.allOf();
+    }
+
+    @Override
+    public List<DiskUsage> disks() {
+        return List.of(new DiskUsage("coordinator-1", 3, 64));
     }
 
     @Override

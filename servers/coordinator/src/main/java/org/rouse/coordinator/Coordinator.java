@@ -107,6 +107,9 @@ public interface Coordinator {
     /** Of every coordinator and gateway, from this node's copy. */
     List<SeenCertificate> certificates();
 
+    /** The disks of the coordinators that this node hears, its own among them. */
+    List<DiskUsage> disks();
+
     /**
      * Shuts out every certificate of the node up to this many renewals or, if the count is not known, that has been issued by now. It
      * completes when each coordinator that is up, and each shard's leader, has done so.

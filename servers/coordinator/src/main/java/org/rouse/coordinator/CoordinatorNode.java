@@ -293,6 +293,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public List<DiskUsage> disks() {
+        return hosting.disks().heard();
+    }
+
+    @Override
     public List<SeenCertificate> certificates() {
         return Certificates.nodes(hosting.directory()).stream()
                 .map(hosting.alarms()::certificate)

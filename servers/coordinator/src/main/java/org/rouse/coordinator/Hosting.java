@@ -90,6 +90,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final DiskMark mark;
     private final NodeAlarms alarms;
     private final ListedPlaces places;
+    private final DiskAlarms disks;
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final long[] loadByLoop;
@@ -133,6 +134,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
         mark = new DiskMark(disk, loop, listener::fatal);
         alarms = new NodeAlarms(this, transport::certificateExpiries);
+        disks = new DiskAlarms(this, disk, resources.background());
     }
 
     /** Blocks while it reads the disk. */
@@ -151,6 +153,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             adopt(first);
             peers.start();
             alarms.watchReleases();
+            disks.watch();
         };
         if (mark.isOwed(first)) {
             long appliedUs =
@@ -184,6 +187,10 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public Place listedPlace(String node) {
         return places.of(node);
+    }
+
+    DiskAlarms disks() {
+        return disks;
     }
 
     long drops() {
@@ -420,6 +427,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public List<String> hung() {
         return groups.stream().filter(Group::isHung).map(Group::name).toList();
+    }
+
+    @Override
+    public Disk.Space diskSpace() {
+        return disks.own();
     }
 
     @Override

@@ -67,6 +67,7 @@ final class NodeAlarms {
     /** Any thread may ask. */
     List<Alarm> of(BuildingPlan plan) {
         List<Alarm> alarms = new ArrayList<>(ofTheCluster(plan.getBuilding()));
+        alarms.addAll(hosting.disks().of(plan.getBuilding()));
         alarms.addAll(ofCertificates(
                 plan.getBuilding(),
                 plan.getCellsList().stream().flatMap(cell -> Stream.of(cell.getGateway(), cell.getBackup()))));
@@ -128,7 +129,7 @@ final class NodeAlarms {
                         hosting.loop().wallUs()));
     }
 
-    private static Alarm alarm(String kind, String subject, String text, long sinceUs) {
+    static Alarm alarm(String kind, String subject, String text, long sinceUs) {
         return Alarm.newBuilder()
                 .setKind(kind)
                 .setSubject(subject)

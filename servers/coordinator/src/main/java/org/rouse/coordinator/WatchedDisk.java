@@ -69,6 +69,11 @@ final class WatchedDisk implements Disk {
     }
 
     @Override
+    public Space space() throws IOException {
+        return disk.space();
+    }
+
+    @Override
     public byte[] read(String file) throws IOException {
         return disk.read(file);
     }

@@ -3,12 +3,14 @@ package org.rouse.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.coordinator.TestCluster.SECOND_US;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Release;
+import org.rouse.replication.disk.Disk;
 
 class NodeAlarmsTest {
     private static final Release OLD = new Release("older", Release.NEWEST_VERSION - 1, Release.CURRENT.since());
@@ -49,6 +51,41 @@ class NodeAlarmsTest {
 
         cluster.start(3);
         cluster.runUntil(() -> alarms(cluster).isEmpty(), 60);
+    }
+
+    @Test
+    void aFillingDiskRaisesTwoAlarmsInTurnWhichOutlastItsNodeAndEndWhenSpaceIsFreed() {
+        TestCluster cluster = withASite(Release.CURRENT);
+        cluster.disk(3).setCapacityBytes(40 << 20);
+        assertThat(alarmsAfterFilling(cluster, 28)).isEmpty();
+        assertThat(alarmsAfterFilling(cluster, 5)).containsExactly("disk-low coordinator-3");
+        assertThat(alarmsAfterFilling(cluster, 6)).containsExactly("disk-full coordinator-3");
+
+        cluster.kill(3);
+        cluster.clock.advance(60 * SECOND_US);
+        assertThat(alarms(cluster)).containsExactly("disk-full coordinator-3");
+
+        cluster.disk(3).setCapacityBytes(80 << 20);
+        cluster.start(3);
+        cluster.runUntil(() -> alarms(cluster).isEmpty(), 60);
+    }
+
+    @Test
+    void aLargeDiskIsLowOnlyWhenFewBytesAreLeftAndStaysSoUntilItHasATenthToSpare() {
+        assertThat(new DiskUsage("n", 100_000, 1_000_000).level(null)).isNull();
+        assertThat(new DiskUsage("n", 10_000, 1_000_000).level(null)).isEqualTo(DiskUsage.Level.LOW);
+        assertThat(new DiskUsage("n", 11_000, 1_000_000).level(DiskUsage.Level.LOW))
+                .isEqualTo(DiskUsage.Level.LOW);
+        assertThat(new DiskUsage("n", 12_000, 1_000_000).level(DiskUsage.Level.LOW))
+                .isNull();
+    }
+
+    private static List<String> alarmsAfterFilling(TestCluster cluster, int mib) {
+        cluster.disk(3)
+                .append(Disk.Lane.BULK, "other", List.of(ByteBuffer.allocate(mib << 20)), failure -> assertThat(failure)
+                        .isNull());
+        cluster.clock.advance(15 * SECOND_US);
+        return alarms(cluster);
     }
 
     private static TestCluster withASite(Release last) {

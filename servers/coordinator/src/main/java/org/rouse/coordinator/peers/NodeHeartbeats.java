@@ -19,6 +19,7 @@ import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
+import org.rouse.replication.disk.Disk;
 import org.rouse.shard.state.Hashes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,8 @@ public final class NodeHeartbeats {
         List<String> hung();
 
         boolean diskHangs();
+
+        Disk.Space diskSpace();
 
         List<Leaderless> leaderless();
 
@@ -277,6 +280,8 @@ public final class NodeHeartbeats {
         }
         diskHung = hangs;
         own.setDiskHangs(hangs).setSlow(own.getSlow() || hangs);
+        Disk.Space space = node.diskSpace();
+        own.setDiskFreeMib(space.freeBytes() >> 20).setDiskTotalMib(space.totalBytes() >> 20);
     }
 
     private void judgeLineage(PeerSurvey census) {

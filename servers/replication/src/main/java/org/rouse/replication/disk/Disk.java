@@ -15,6 +15,8 @@ public interface Disk {
 
     long sizeBytes(String file) throws IOException;
 
+    Space space() throws IOException;
+
     byte[] read(String file) throws IOException;
 
     /**
@@ -40,6 +42,9 @@ public interface Disk {
 
     /** Removes a file, if it is there, and syncs the folder. */
     void delete(Lane lane, String file, Done done);
+
+    /** The size of the folder's file system, and how much of it this process may still write. */
+    record Space(long freeBytes, long totalBytes) {}
 
     /** Lanes do not wait for each other, so a large snapshot does not hold up the log. */
     enum Lane {

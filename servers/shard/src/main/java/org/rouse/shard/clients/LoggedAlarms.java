@@ -48,6 +48,8 @@ final class LoggedAlarms {
             Map.entry("too-slow", SOON_US),
             Map.entry("expiring", SOON_US),
             Map.entry("expired", SOON_US),
+            Map.entry("disk-low", SOON_US),
+            Map.entry("disk-full", SOON_US),
             Map.entry("mixed-releases", SOON_US),
             Map.entry("crowded", 300_000_000L),
             Map.entry("battery", 3_600_000_000L));

@@ -54,6 +54,11 @@ final class Impairments implements CoordinatorShell.Rigging {
             }
 
             @Override
+            public Space space() throws IOException {
+                return disk.space();
+            }
+
+            @Override
             public byte[] read(String file) throws IOException {
                 return disk.read(file);
             }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -88,6 +89,12 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public long sizeBytes(String file) throws IOException {
         return Files.size(folder.resolve(file));
+    }
+
+    @Override
+    public Space space() throws IOException {
+        FileStore store = Files.getFileStore(folder);
+        return new Space(store.getUsableSpace(), store.getTotalSpace());
     }
 
     /** Syncs first: a killed process may have left bytes that can be read but are not yet durable. */

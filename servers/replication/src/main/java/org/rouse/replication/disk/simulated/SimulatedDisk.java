@@ -21,6 +21,7 @@ import org.rouse.replication.disk.Disk;
 public final class SimulatedDisk implements Disk {
     public static final long USUAL_SYNC_US = 500;
     private static final int BYTES_PER_US = 500;
+    private static final Space BOUNDLESS = new Space(1L << 40, 1L << 40);
 
     private final Loop clock;
     private final RandomGenerator random;
@@ -43,6 +44,13 @@ public final class SimulatedDisk implements Disk {
     @Override
     public long sizeBytes(String file) throws IOException {
         return read(file).length;
+    }
+
+    @Override
+    public Space space() {
+        return capacityBytes == Long.MAX_VALUE
+                ? BOUNDLESS
+                : new Space(Math.max(0, capacityBytes - usedBytes()), capacityBytes);
     }
 
     @Override

@@ -1,0 +1,119 @@
+package org.rouse.coordinator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Seat;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.replication.disk.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The watch on free space. Each node measures its own disk and tells of it in its heartbeats. The alarm belongs to the first building
+ * that the node holds, whose leader hears from it whatever else is cut off.
+ */
+final class DiskAlarms {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskAlarms.class);
+    private static final long LOOK_EVERY_US = 5_000_000;
+
+    private final Hosting hosting;
+    private final Disk disk;
+    private final Executor background;
+    private final Map<String, Shortage> shortages = new TreeMap<>();
+    private volatile Disk.Space own = new Disk.Space(0, 0);
+    private volatile Map<String, List<Alarm>> byBuilding = Map.of();
+
+    private record Shortage(DiskUsage.Level level, Alarm alarm) {}
+
+    DiskAlarms(Hosting hosting, Disk disk, Executor background) {
+        this.hosting = hosting;
+        this.disk = disk;
+        this.background = background;
+    }
+
+    /** Goes on for good. */
+    void watch() {
+        background.execute(() -> {
+            try {
+                own = disk.space();
+            } catch (IOException e) {
+                LOG.warn("The free space on the disk of {} cannot be measured: {}", hosting.self(), e.toString());
+            }
+            hosting.loop().execute(() -> {
+                review();
+                hosting.loop().after(LOOK_EVERY_US, this::watch);
+            });
+        });
+    }
+
+    Disk.Space own() {
+        return own;
+    }
+
+    /** Any thread may ask. */
+    List<Alarm> of(String building) {
+        return byBuilding.getOrDefault(building, List.of());
+    }
+
+    /** The disks of the coordinators that are heard. Any thread may ask. */
+    List<DiskUsage> heard() {
+        List<DiskUsage> disks = new ArrayList<>();
+        for (Seat seat : hosting.directory().getCoordinatorsList()) {
+            Heartbeat beat = hosting.heartbeat(seat.getNode());
+            if (beat != null && beat.getDiskTotalMib() > 0) {
+                disks.add(new DiskUsage(seat.getNode(), beat.getDiskFreeMib(), beat.getDiskTotalMib()));
+            }
+        }
+        return disks;
+    }
+
+    /** A node that falls silent keeps its alarm, since the full disk may be what stopped it. */
+    private void review() {
+        Directory directory = hosting.directory();
+        heard().forEach(usage -> shortages.compute(usage.node(), (node, before) -> judge(usage, before)));
+        shortages.keySet().removeIf(node -> directory.getCoordinatorsList().stream()
+                .noneMatch(seat -> seat.getNode().equals(node)));
+        byBuilding = shortages.values().stream()
+                .map(Shortage::alarm)
+                .collect(Collectors.groupingBy(alarm -> buildingOf(alarm.getSubject(), directory)));
+    }
+
+    private @Nullable Shortage judge(DiskUsage usage, @Nullable Shortage before) {
+        DiskUsage.Level level = usage.level(before == null ? null : before.level());
+        if (level == null) {
+            return null;
+        }
+        if (before != null && before.level() == level) {
+            return before;
+        }
+        if (usage.node().equals(hosting.self())) {
+            LOG.warn("{}: {}", level.alarm, usage.warning(level));
+        }
+        return new Shortage(
+                level,
+                NodeAlarms.alarm(
+                        level.alarm,
+                        usage.node(),
+                        usage.warning(level),
+                        hosting.loop().wallUs()));
+    }
+
+    private String buildingOf(String node, Directory directory) {
+        List<String> buildings = directory.getBuildingsList();
+        return Stream.concat(
+                        buildings.stream()
+                                .filter(building -> hosting.members(building).contains(node)),
+                        buildings.stream())
+                .findFirst()
+                .orElse("");
+    }
+}
