@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +29,7 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TimelineRow;
 
 /**
- * The lists that the console shows. Each leader sends its own first page, and the first rows of them all are the answer.
+ * The lists that the console shows. Each leader sends its own first rows, and the first rows of them all are the answer.
  * A building that does not answer at once is named as missing, so that one outage does not blank the others.
  */
 final class Inspections {
@@ -43,6 +44,11 @@ final class Inspections {
     private final Coordinator coordinator;
 
     private record Gathered(Inspection all, List<String> missing, Map<String, ShardReply> replies) {}
+
+    /** A second question, and the buildings to put it to next, given the replies so far. Its reply replaces the first. */
+    private record Followup(Inspect question, Function<Map<String, ShardReply>, List<String>> buildings) {
+        static final Followup NONE = new Followup(Inspect.getDefaultInstance(), replies -> List.of());
+    }
 
     Inspections(Coordinator coordinator) {
         this.coordinator = coordinator;
@@ -191,7 +197,19 @@ final class Inspections {
         RequestFields query = call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
                 .toList());
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
-        gather(call, query, request(view, query, limit), gathered -> {
+        Inspect.Builder whole = request(view, query, limit);
+        // Several buildings have shares of one cell, so those rows cannot be cut short.
+        int sharers = view == View.CELLS
+                ? 1
+                : Buildings.chosen(coordinator, query.optionalText("building")).size();
+        PageMerge<T> merge = new PageMerge<>(order, whole.getLimit(), sharers);
+        Followup followup = new Followup(
+                whole.build(),
+                replies -> merge.next(replies.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey,
+                                reply -> rows.apply(reply.getValue().getInspection())))));
+        gather(call, query, whole.setLimit(merge.firstShare()), followup, gathered -> {
             List<T> found = rows.apply(gathered.all);
             replyWithPage(
                     call,
@@ -220,33 +238,57 @@ final class Inspections {
         });
     }
 
-    private void gather(Call call, RequestFields query, Inspect.Builder inspect, Consumer<Gathered> then) {
-        String only = query.optionalText("building");
-        boolean inDoubt = only == null && coordinator.mayLackBuildings();
-        List<String> buildings = Buildings.chosen(coordinator, only);
+    private void poll(
+            Call call,
+            List<String> buildings,
+            Inspect inspect,
+            Followup followup,
+            Map<String, ShardReply> replies,
+            Runnable then) {
         int firstBytes = FIRST_BYTES + inspect.getLimit() * USUAL_ROW_BYTES;
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setInspect(inspect), firstBytes)
                 .within(PATIENCE_MS)
-                .then(replies -> {
-                    Inspection.Builder all = Inspection.newBuilder();
-                    List<String> missing = new ArrayList<>();
-                    replies.forEach((building, reply) -> {
-                        Inspection share = reply.getInspection();
-                        long total = all.getTotal() + share.getTotal();
-                        long nowUs = Math.max(all.getNowUs(), share.getNowUs());
-                        all.mergeFrom(share).setTotal(total).setNowUs(nowUs);
-                        if (!reply.hasInspection()) {
-                            missing.add(building);
-                        }
-                    });
-                    if (inDoubt && missing.isEmpty()) {
-                        throw Buildings.mayLackSome(coordinator);
+                .then(newer -> {
+                    replies.putAll(newer);
+                    List<String> next = followup.buildings.apply(replies);
+                    if (next.isEmpty()) {
+                        then.run();
+                    } else {
+                        poll(call, next, followup.question, followup, replies, then);
                     }
-                    if (all.getNowUs() == 0) {
-                        all.setNowUs(System.currentTimeMillis() * 1000);
-                    }
-                    then.accept(new Gathered(all.build(), missing, replies));
                 });
+    }
+
+    private void gather(Call call, RequestFields query, Inspect.Builder inspect, Consumer<Gathered> then) {
+        gather(call, query, inspect, Followup.NONE, then);
+    }
+
+    private void gather(
+            Call call, RequestFields query, Inspect.Builder inspect, Followup followup, Consumer<Gathered> then) {
+        String only = query.optionalText("building");
+        boolean inDoubt = only == null && coordinator.mayLackBuildings();
+        List<String> buildings = Buildings.chosen(coordinator, only);
+        Map<String, ShardReply> replies = new LinkedHashMap<>();
+        poll(call, buildings, inspect.build(), followup, replies, () -> {
+            Inspection.Builder all = Inspection.newBuilder();
+            List<String> missing = new ArrayList<>();
+            replies.forEach((building, reply) -> {
+                Inspection share = reply.getInspection();
+                long total = all.getTotal() + share.getTotal();
+                long nowUs = Math.max(all.getNowUs(), share.getNowUs());
+                all.mergeFrom(share).setTotal(total).setNowUs(nowUs);
+                if (!reply.hasInspection()) {
+                    missing.add(building);
+                }
+            });
+            if (inDoubt && missing.isEmpty()) {
+                throw Buildings.mayLackSome(coordinator);
+            }
+            if (all.getNowUs() == 0) {
+                all.setNowUs(System.currentTimeMillis() * 1000);
+            }
+            then.accept(new Gathered(all.build(), missing, replies));
+        });
     }
 
     private static void reply(Call call, Gathered gathered, JsonWriter.Content content) {

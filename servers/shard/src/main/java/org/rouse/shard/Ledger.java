@@ -44,7 +44,7 @@ final class Ledger implements ShardState.Listener {
         this.building = building;
         this.host = host;
         recent = new RecentDecisions(loop);
-        indexer = new Indexer(() -> state.shelves(), loop::after, bag -> {});
+        indexer = new Indexer(() -> state.shelves(), () -> host.heap().mostIndexes(), loop::after, bag -> {});
         visibility = new VisibilityReports(host);
         clock = new SteadyClock(loop);
     }

@@ -28,7 +28,7 @@ class HeapTest {
 
     @Test
     void fullBagsTakeOnlyWhatDoesNotGrowThemOrIsForSafety() {
-        share(new Heap(small, ample, ample, ample));
+        share(new Heap(Long.MAX_VALUE, small, ample, ample, ample));
         fill("a");
         campus.log("a").electAnother();
         campus.pass(100);
@@ -45,7 +45,7 @@ class HeapTest {
 
     @Test
     void aBuildingKeepsItsPartWhenAnotherHasTakenAll() {
-        share(new Heap(small, ample, ample, ample));
+        share(new Heap(Long.MAX_VALUE, small, ample, ample, ample));
         fill("a");
         fill("b");
 
@@ -54,7 +54,7 @@ class HeapTest {
 
     @Test
     void largeAnswersHoldBackNewKeysUntilTheyExpire() {
-        share(new Heap(ample, small, ample, ample));
+        share(new Heap(Long.MAX_VALUE, ample, small, ample, ample));
         for (int count = 0; count < 25; count++) {
             run("put a/store " + LARGE, Urgency.NORMAL);
         }
@@ -67,7 +67,7 @@ class HeapTest {
 
     @Test
     void safetyHasRoomForItsKeysHoweverFarOthersOverfillTheirsButNotWithoutEnd() {
-        share(new Heap(ample, small, ample, ample));
+        share(new Heap(Long.MAX_VALUE, ample, small, ample, ample));
         IntStream.range(0, 100).forEach(together -> campus.submit("put a/store " + LARGE));
         campus.pass(500);
         assertThat(campus.submit("put a/store (1)").get(0).getUnavailable()).contains("too busy");
@@ -83,7 +83,7 @@ class HeapTest {
 
     @Test
     void aWatcherIsToldOfLargeOutcomesThatCouldNotBeKept() {
-        share(new Heap(ample, ample, small, ample));
+        share(new Heap(Long.MAX_VALUE, ample, ample, small, ample));
         for (int count = 0; count < 40; count++) {
             run("put a/store " + LARGE, Urgency.NORMAL);
         }

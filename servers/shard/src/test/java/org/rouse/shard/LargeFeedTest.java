@@ -127,7 +127,7 @@ class LargeFeedTest {
 
     private void leaveRoomForAThousand() {
         Allowance ample = new Allowance(Long.MAX_VALUE);
-        campus.heap = new Heap(ample, ample, ample, new Allowance(8 << 20));
+        campus.heap = new Heap(Long.MAX_VALUE, ample, ample, ample, new Allowance(8 << 20));
         List.of("a", "b").forEach(building -> campus.log(building).electAnother());
         campus.pass(500);
     }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * iterators is in use.
  */
 public final class IndexedBag {
+    public static final int MOST_INDEXES = 12;
+
     // Most bags hold a tuple or two, and an array of that length beats any index in both time and memory.
     private static final int MOST_UNINDEXED = 16;
     private static final Entry[] EMPTY = {};
@@ -96,6 +98,22 @@ public final class IndexedBag {
         return many != null
                 ? many.find(pattern)
                 : Search.scan(Arrays.asList(few).iterator(), pattern);
+    }
+
+    /** As {@link #find}, if that takes no longer than the tuples that fit. Otherwise null, and the asker must scan. */
+    public @Nullable Iterator<Entry> look(Pattern pattern) {
+        return many != null ? many.look(pattern) : find(pattern);
+    }
+
+    /** How many indexes it has, finished or not. Each takes about half as much heap as the tuples. */
+    public int indexes() {
+        return many == null ? 0 : many.indexes();
+    }
+
+    public void limitIndexes(int most) {
+        if (many != null) {
+            many.limitIndexes(most);
+        }
     }
 
     /** Whether the bag is large and has no index for the pattern yet, so that {@link #find} may read all of it. */

@@ -2,6 +2,7 @@ package org.rouse.tuples;
 
 import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The tuples of a large bag, with an index for each shape of pattern that has been asked for lately. */
 final class IndexedEntries {
-    private static final int MOST_INDEXES = 12;
     // Building an index costs about this many scans, so more shapes than indexes cannot make every search a build.
     private static final int SCANS_BEFORE_REPLACING = 64;
 
@@ -20,6 +20,11 @@ final class IndexedEntries {
     /** So many scans with no slice between them mean that nobody is growing the index, or not fast enough. */
     private static final int SCANS_BEFORE_HURRYING = 16;
 
+    /** A shape that is only looked at earns an index by this many scans. */
+    private static final int LOOKS_BEFORE_INDEXING = 16;
+
+    private final Map<Index.Shape, Integer> looks = new HashMap<>();
+    private int mostIndexes = IndexedBag.MOST_INDEXES;
     private final Map<Index.Shape, GrowingIndex> growing = new LinkedHashMap<>();
     private int scansSinceSlice;
     private final Map<Long, Held> byId = new LinkedHashMap<>();
@@ -92,6 +97,44 @@ final class IndexedEntries {
                 && Index.Shape.of(pattern).stream().noneMatch(leastRecentlyUsedFirst::containsKey);
     }
 
+    /** A look takes no index from a search, and leaves searches half of the places. */
+    @Nullable
+    Iterator<Entry> look(Pattern pattern) {
+        List<Index.Shape> shapes = Index.Shape.of(pattern);
+        if (shapes.size() > 1) {
+            return null;
+        }
+        Index.Shape shape = shapes.get(0);
+        if (leastRecentlyUsedFirst.containsKey(shape)) {
+            return find(pattern);
+        }
+        if (looks.size() > IndexedBag.MOST_INDEXES) {
+            looks.clear();
+        }
+        if (!growing.containsKey(shape)
+                && 2 * indexes() < mostIndexes
+                && looks.merge(shape, 1, Integer::sum) >= LOOKS_BEFORE_INDEXING) {
+            looks.remove(shape);
+            growing.put(shape, new GrowingIndex(shape, byId));
+        }
+        return null;
+    }
+
+    int indexes() {
+        return leastRecentlyUsedFirst.size() + growing.size();
+    }
+
+    void limitIndexes(int most) {
+        mostIndexes = most;
+        while (indexes() > most) {
+            dropFirst(growing.isEmpty() ? leastRecentlyUsedFirst : growing);
+        }
+    }
+
+    private static void dropFirst(Map<Index.Shape, ?> indexes) {
+        indexes.remove(indexes.keySet().iterator().next());
+    }
+
     boolean isIndexing() {
         return !growing.isEmpty();
     }
@@ -136,13 +179,12 @@ final class IndexedEntries {
             growing.remove(shape);
             return build(shape);
         }
-        if (leastRecentlyUsedFirst.size() + growing.size() == MOST_INDEXES) {
+        if (indexes() >= mostIndexes) {
             if (scans < SCANS_BEFORE_REPLACING || leastRecentlyUsedFirst.isEmpty()) {
                 return null;
             }
             scans = 0;
-            leastRecentlyUsedFirst.remove(
-                    leastRecentlyUsedFirst.keySet().iterator().next());
+            dropFirst(leastRecentlyUsedFirst);
         }
         if (size() <= MOST_INDEXED_AT_ONCE) {
             return build(shape);

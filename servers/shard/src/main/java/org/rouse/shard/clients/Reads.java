@@ -25,6 +25,7 @@ import org.rouse.shard.state.Standings;
 import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -39,9 +40,11 @@ public final class Reads {
     private static final int GROWTH = 16;
 
     private final Tenure tenure;
+    private final Scans scans;
 
     public Reads(Tenure tenure) {
         this.tenure = tenure;
+        scans = new Scans(tenure.agenda());
     }
 
     /** It gathers no more than {@code mostBytes}, if that is not zero. */
@@ -57,23 +60,37 @@ public final class Reads {
             return;
         }
         IndexedBag shown = Unjudged.leftOut(name, bag);
-        Iterator<Entry> found = read.getPatternCount() == 0
-                ? shown.entries().iterator()
-                : Names.isHealth(name)
-                        ? shown.find(Protos.pattern(read.getPatternList()))
-                        : tenure.state().shelves().find(name, Protos.pattern(read.getPatternList()));
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
         Parcel contents = new Parcel(READ_MIB, mostBytes);
-        contents.add(name, shown, found, limit);
-        contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
+        BagContents.Bag.Builder share = contents.begin(name, shown).addAllHolds(HoldRows.of(tenure, name));
         DeviceSpec device = tenure.plan().devices().get(name);
         if (device != null && device.hasModbus()) {
-            contents.contents
-                    .getBagsBuilder(0)
-                    .setHealth(HealthFacts.word(tenure.state(), device))
+            share.setHealth(HealthFacts.word(tenure.state(), device))
                     .addAllStanding(Standings.of(tenure.state(), device));
         }
-        answer(contents.reply("lower the limit or narrow the pattern"), reply);
+        Consumer<Iterator<Entry>> finish = found -> {
+            contents.fill(share, found, limit);
+            answer(contents.reply("lower the limit or narrow the pattern"), reply);
+        };
+        if (read.getPatternCount() == 0) {
+            finish.accept(shown.entries().iterator());
+            return;
+        }
+        Pattern pattern = Protos.pattern(read.getPatternList());
+        Iterator<Entry> indexed =
+                Names.isHealth(name) ? null : tenure.state().shelves().look(name, pattern);
+        List<Entry> oldest = new ArrayList<>();
+        if (indexed != null) {
+            finish.accept(indexed);
+        } else if (Scans.slice(shown.entries().iterator(), pattern, limit, oldest)) {
+            finish.accept(oldest.iterator());
+        } else if (!scans.isScanning()) {
+            scans.scan(shown, pattern, limit, found -> finish.accept(found.iterator()));
+        } else if (!scans.enqueue(() -> read(read, mostBytes, reply))) {
+            reply.accept(
+                    Replies.unavailable(tenure.building() + " has too many reads of large bags waiting; ask again"));
+        }
+        tenure.indexer().poll();
     }
 
     public void dump(int mostBytes, Consumer<ShardReply> reply) {
@@ -136,12 +153,14 @@ public final class Reads {
         }
 
         void add(String name, IndexedBag bag) {
-            add(name, bag, bag.entries().iterator(), Integer.MAX_VALUE);
+            fill(begin(name, bag), bag.entries().iterator(), Integer.MAX_VALUE);
         }
 
-        void add(String name, IndexedBag bag, Iterator<Entry> found, int limit) {
-            BagContents.Bag.Builder share =
-                    contents.addBagsBuilder().setName(name).setSize(bag.size());
+        BagContents.Bag.Builder begin(String name, IndexedBag bag) {
+            return contents.addBagsBuilder().setName(name).setSize(bag.size());
+        }
+
+        void fill(BagContents.Bag.Builder share, Iterator<Entry> found, int limit) {
             while (bytesLeft >= 0 && share.getEntriesCount() < limit && found.hasNext()) {
                 EntryData entry = Protos.data(found.next());
                 bytesLeft -= entry.getSerializedSize();

@@ -70,7 +70,7 @@ public final class Tenure {
         this.suspensions = new Suspensions(this::steadyUs, loop::wallUs);
         this.trace = new Trace(building, loop);
         this.agenda = new LeaderTasks(loop, this::mayStart);
-        this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
+        this.indexer = new Indexer(state::shelves, () -> heap().mostIndexes(), agenda::after, wakeups::signal);
         this.log = new Proposals(this, proposer, clusterVersion, new ShardState.Listener() {
             @Override
             public void bagChanged(String bag) {

@@ -27,6 +27,10 @@ public final class Allowance {
         totalBytes.addAndGet(before == null ? 0 : -before);
     }
 
+    long totalBytes() {
+        return totalBytes.get();
+    }
+
     public long equalPartBytes() {
         return limitBytes / Math.max(1, usedBytes.size());
     }

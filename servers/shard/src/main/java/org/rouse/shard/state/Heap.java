@@ -1,16 +1,25 @@
 package org.rouse.shard.state;
 
+import org.rouse.tuples.IndexedBag;
+
 /** What a node's shards may keep of the things that clients can make grow. The rest of the heap is for their copies. */
-public record Heap(Allowance tuples, Allowance answers, Allowance outcomes, Allowance followed) {
+public record Heap(long bytes, Allowance tuples, Allowance answers, Allowance outcomes, Allowance followed) {
     /** A snapshot is one array, which cannot reach 2 GiB. */
     private static final long MOST_TUPLE_BYTES = 768L << 20;
 
     public static Heap of(long bytes) {
         return new Heap(
+                bytes,
                 new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 8)),
                 new Allowance(bytes / 8),
                 new Allowance(bytes / 64),
                 new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 8)));
+    }
+
+    /** How many indexes each bag may have. One weighs half as much as its tuples, and all may take a quarter of the heap. */
+    public int mostIndexes() {
+        long tupleBytes = Math.max(1, tuples.totalBytes() + followed.totalBytes());
+        return (int) Math.max(2, Math.min(IndexedBag.MOST_INDEXES, bytes / 2 / tupleBytes));
     }
 
     /** The node no longer has a replica of this shard. */

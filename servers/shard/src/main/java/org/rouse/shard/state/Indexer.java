@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
@@ -19,6 +20,7 @@ public final class Indexer {
     private static final int SCANS_A_SLICE = 2;
 
     private final Supplier<Shelves> shelves;
+    private final IntSupplier mostIndexes;
     private final BiConsumer<Long, Runnable> timer;
     private final Consumer<String> onTurn;
     private final Set<String> awaited = new LinkedHashSet<>();
@@ -26,8 +28,13 @@ public final class Indexer {
     private int scans;
 
     /** {@code onTurn} hears the names of the bags whose searches were put off, when they may be tried again. */
-    public Indexer(Supplier<Shelves> shelves, BiConsumer<Long, Runnable> timer, Consumer<String> onTurn) {
+    public Indexer(
+            Supplier<Shelves> shelves,
+            IntSupplier mostIndexes,
+            BiConsumer<Long, Runnable> timer,
+            Consumer<String> onTurn) {
         this.shelves = shelves;
+        this.mostIndexes = mostIndexes;
         this.timer = timer;
         this.onTurn = onTurn;
     }
@@ -46,8 +53,9 @@ public final class Indexer {
         return false;
     }
 
-    /** Takes up the indexes that other searches have begun. */
+    /** Takes up the indexes that other searches have begun, and drops those that the heap has no room for. */
     public void poll() {
+        shelves.get().limitIndexes(mostIndexes.getAsInt());
         if (shelves.get().isIndexing()) {
             schedule();
         }

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class Shelves implements Bags {
     private final FeedLog feed = new FeedLog();
 
     private long heapBytes = UNWEIGHED;
+    private int mostIndexes = IndexedBag.MOST_INDEXES;
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
     private final Map<String, Map<String, Integer>> gaps = new HashMap<>();
@@ -46,11 +48,29 @@ public final class Shelves implements Bags {
 
     @Override
     public Iterator<Entry> find(String bag, Pattern pattern) {
+        return Objects.requireNonNull(search(bag, pattern, false));
+    }
+
+    /** As {@link IndexedBag#look}. */
+    public @Nullable Iterator<Entry> look(String bag, Pattern pattern) {
+        return search(bag, pattern, true);
+    }
+
+    /** For each bag. */
+    void limitIndexes(int most) {
+        if (most < mostIndexes) {
+            bags.values().forEach(bag -> bag.limitIndexes(most));
+        }
+        mostIndexes = most;
+    }
+
+    private @Nullable Iterator<Entry> search(String bag, Pattern pattern, boolean onlyLooks) {
         IndexedBag found = bags.get(bag);
         if (found == null) {
             return Collections.emptyIterator();
         }
-        Iterator<Entry> search = found.find(pattern);
+        found.limitIndexes(mostIndexes);
+        Iterator<Entry> search = onlyLooks ? found.look(pattern) : found.find(pattern);
         if (found.isIndexing()) {
             indexing.add(bag);
         }
