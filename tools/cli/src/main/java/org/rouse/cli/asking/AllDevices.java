@@ -12,7 +12,7 @@ import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
 import org.rouse.client.Status;
 
-/** The devices of the site in force, a building at a time. A page of all buildings would ask each of them for a page of its own. */
+/** The devices of the site in force, a building at a time. Each page of all buildings would ask every one of them. */
 public final class AllDevices {
     private static final int PAGE = 1_000;
 

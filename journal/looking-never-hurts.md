@@ -1,0 +1,29 @@
+# Looking must not hold a leader up
+
+## Reads of a large bag
+
+**Showed.** A bag of 900,000 tuples fitted a 2 GiB heap. Each shape of pattern built an index, which no limit counted, so a viewer's twelve shapes filled the heap of one leader after another.
+
+**Fix.** There are three parts.
+
+- Indexes have a quarter of the heap. By the sizes of its objects, one takes about 140 bytes a tuple, which is half of what a small tuple weighs. So the number that each bag may keep falls from 12 as the node's tuples grow.
+- A read that no index serves scans a copy of the bag in slices, one read at a time. The copy makes the answer that of one moment.
+- A shape that is read 16 times earns an index, but only in the first half of the places, and it never replaces one.
+
+| passed over | why |
+|---|---|
+| Reads never build an index | A program that polls one key of a large bag would scan it each time. |
+| A fixed limit for large bags | Thirty bags of 30,000 tuples fill the heap in the same way. |
+| Scan the live bag, with no copy | It needs an iterator that outlasts changes, and the answer must be mended for tuples that have gone since. |
+
+## Pages of all buildings
+
+**Showed.** For each page of 1,000 devices, each of 140 buildings sent 1,000 rows. Listing 400,000 devices changed every leader.
+
+**Fix.** `PageMerge` asks each building for a few rows, 2,048 in all. It then asks for a whole page only where more rows can belong to it, earliest first. In `PageMergeTest` a page costs under 6,006 rows, where it cost up to 140,140.
+
+Asking only the buildings that follow the cursor would do for devices, whose names begin with the building. It would not do for rules, locks or batteries, and the page's total needs every building anyway.
+
+**Result.** Both reproductions pass on real processes, once each, on ten shared cores. The gain of each part by itself was not measured.
+
+**Tests.** `LargeReadsTest`, `IndexLimitTest`, `PageMergeTest`.
