@@ -24,17 +24,20 @@ public record DiskUsage(String node, long freeMib, long totalMib) {
     @Nullable
     Level level(@Nullable Level before) {
         for (Level level : Level.values()) {
-            double limitMib = Math.min(level.freeMib, totalMib * level.freePercent / 100.0);
-            if (freeMib < (level == before ? 1.1 * limitMib : limitMib)) {
+            if (freeMib < limitMib(level) * (level == before ? 1.1 : 1)) {
                 return level;
             }
         }
         return null;
     }
 
+    private double limitMib(Level level) {
+        return Math.min((double) level.freeMib, totalMib * (level.freePercent / 100.0));
+    }
+
     String warning(Level level) {
         return "the disk of " + node + " has under "
-                + Math.min(level.freeMib, Math.max(1, totalMib * level.freePercent / 100)) + " MiB free of " + totalMib
+                + (long) Math.ceil(limitMib(level)) + " MiB free of " + totalMib
                 + ", and a coordinator stops when its disk is full; free some space or enlarge the disk";
     }
 }

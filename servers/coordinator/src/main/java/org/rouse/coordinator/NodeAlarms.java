@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
+import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.proto.CertificateStanding;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
@@ -70,8 +71,16 @@ final class NodeAlarms {
         alarms.addAll(hosting.disks().of(plan.getBuilding()));
         alarms.addAll(ofCertificates(
                 plan.getBuilding(),
-                plan.getCellsList().stream().flatMap(cell -> Stream.of(cell.getGateway(), cell.getBackup()))));
+                Stream.concat(
+                        plan.getCellsList().stream().flatMap(cell -> Stream.of(cell.getGateway(), cell.getBackup())),
+                        membersAtASite(plan.getBuilding()))));
         return alarms;
+    }
+
+    /** The first building's leader may never connect to these. */
+    private Stream<String> membersAtASite(String building) {
+        return hosting.members(building).stream()
+                .filter(node -> !Places.of(hosting.directory(), node).site().isEmpty());
     }
 
     /** Empty but for the first building. */
