@@ -27,6 +27,8 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 | the same lines, beside a late sensor | The shard had the same shortcut. A line's steps kept one tuple, the `get` took it, and a late reading then made a `missed` of a match that never was. | A line keeps one tuple more than the rule takes from its bag. |
 | a short jam of the carrier | A detector that missed a question was `silent` until its next heartbeat, 40 s after its jam. A `safety` rule fires past a silent carrier without asking. | A silent device that a rule watches is asked in its windows until it answers. |
 | 114 | Below `safety` nobody confirmed a break, so one that a dead detector filled gave a repeat with no flag. The judge excused that. | Every rule asks, and flags what is unanswered. The excuse is gone. |
+| 500004 | A gateway answered a probe for a sensor that had said it would go on listening. It had died since, so a false watermark hid the next match. | Such an answer says `presumed` and is no watermark, and the sensor is asked. |
+| 500224 | Two late matches were sure misses, although a wiped alternative may have joined them. | A blind line bounds no match. |
 | three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
 
 ## Wrong guesses

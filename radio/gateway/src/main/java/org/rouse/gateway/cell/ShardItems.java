@@ -220,8 +220,8 @@ final class ShardItems {
             return;
         }
         if (!peer.hearsCalls() && attentiveUs > JUST_HEARD_US && !peer.silence().isSilent()) {
-            peer.tell(peer.item().setReachableMs((int) (attentiveUs / 1_000)));
-            if (attentiveUs >= Peer.ATTENTIVE_ENOUGH_US) {
+            peer.tell(peer.item().setReachableMs((int) (attentiveUs / 1_000)).setPresumed(true));
+            if (attentiveUs >= Peer.ATTENTIVE_ENOUGH_US && !effort.getRoutine()) {
                 return;
             }
         }

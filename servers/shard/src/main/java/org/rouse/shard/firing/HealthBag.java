@@ -84,6 +84,10 @@ public final class HealthBag implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
+        if (item.getPresumed()) {
+            devices.heard(device, item);
+            return;
+        }
         watermarks.hearing(device, item);
         devices.heard(device, item);
         if (!item.hasSilent()) {

@@ -226,8 +226,10 @@ final class Verdicts {
                 List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
                 failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
             } else if (!isSure) {
-                List<String> unknown = bagsOf(track -> timeline.truth.times(match.beginUs(), match.endUs()).stream()
-                        .anyMatch(atUs -> isUnknown(track, match, atUs)));
+                List<String> unknown = bagsOf(track -> track.isBlindAt(match.beginUs() - 1)
+                        || track.isBlindAt(match.endUs())
+                        || timeline.truth.times(match.beginUs(), match.endUs()).stream()
+                                .anyMatch(atUs -> isUnknown(track, match, atUs)));
                 failures.mayHaveMissed(
                         rule,
                         "nothing shows how " + String.join(", ", unknown) + " stood for some of its time",
@@ -259,12 +261,13 @@ final class Verdicts {
                 || timeline.truth.holds(match.beginUs(), track -> track.isUnheardAt(match.beginUs()));
     }
 
-    /** Whether no late step can join the match to another at this time, which is just outside it. */
+    /** Whether no late step or blind line can join the match to another at this time, which is just outside it. */
     private boolean isSurelyBounded(Match match, long atUs) {
+        Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
         return atUs < timeline.horizonUs()
                 || !match.events().isEmpty()
-                || timeline.tracks.stream().noneMatch(track -> track.isUnheardAt(atUs))
-                || !timeline.truth.mayHold(atUs, track -> track.isUnheardAt(atUs));
+                || timeline.tracks.stream().noneMatch(isUnknown)
+                || !timeline.truth.mayHold(atUs, isUnknown);
     }
 
     private boolean surelyLasted(Match match) {

@@ -128,6 +128,39 @@ class DeadDetectorTest {
     }
 
     @Test
+    void aGatewayDoesNotVouchForADetectorThatDiedWhileItWasMeantToListen() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-2", "sensor", "0")
+                .actuators("a/damper")
+                .withoutWakeReceiver()
+                .allowanceUa(600)
+                .device("a/smoke-1", "sensor", "0")
+                .rules("rule smoke; when; rd any a/smoke-* (\"v\", 1); do; put a/damper (\"v\", 1); end")
+                .sample(12_000, "a/smoke-1", 1, "")
+                .sample(18_000, "a/smoke-1", 0, "")
+                .sample(24_000, "a/smoke-1", 1, "")
+                .fault("at: 26s, do: kill, target: device a/smoke-1")
+                .sample(36_000, "a/smoke-2", 1, "");
+
+        assertStory(stage, "committed", "committed", MAY_HAVE_MISSED);
+    }
+
+    @Test
+    void lateMatchesThatAWipedDetectorMayHaveJoinedAreNoSureMisses() {
+        Stage stage = firstFire("normal", "when")
+                .fault("at: 8s, do: jam, target: device a/smoke-1, for: 42s")
+                .fault("at: 8s, do: jam, target: device a/smoke-2, for: 54s")
+                .fault("at: 32s, do: wipe, target: device a/smoke-1")
+                .sample(18_000, "a/smoke-2", 1, "")
+                .sample(24_000, "a/smoke-2", 0, "")
+                .sample(30_000, "a/smoke-2", 1, "")
+                .sample(36_000, "a/smoke-2", 0, "")
+                .sample(42_000, "a/smoke-1", 0, "");
+
+        assertStory(stage, MAY_HAVE_MISSED, MAY_HAVE_MISSED);
+    }
+
+    @Test
     void aPowerCutBeginsNoMatchIfAnotherDetectorWatchedThroughIt() {
         Stage stage = firstFire("safety", "when")
                 .sample(20_000, "a/smoke-2", 1, "")
