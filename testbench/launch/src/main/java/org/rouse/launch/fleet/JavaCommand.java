@@ -24,6 +24,12 @@ record JavaCommand(int cores, int devices) {
             "-XX:G1RSetUpdatingPauseTimePercent=40",
             "-XX:GCTimeRatio=1");
 
+    private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+
+    // With the usual inlining, the optimising compiler is still busy a minute into the peak.
+    private static final List<String> LESS_INLINING =
+            List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
+
     static boolean isLarge(int devices) {
         return devices >= LARGE_SITE_DEVICES;
     }
@@ -41,14 +47,17 @@ record JavaCommand(int cores, int devices) {
                 "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
-        if (!isLarge(devices) || job.getGateways().getGatewaysCount() == 1) {
-            command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmn24m"));
+        if (!isLarge(devices)) {
+            command.addAll(SMALL_HEAP);
+            command.add("-XX:TieredStopAtLevel=1");
+        } else if (job.hasGateways()) {
+            command.addAll(SMALL_HEAP);
+            command.addAll(LESS_INLINING);
         } else {
             // Memory is touched at the start, in large pages, since a page fault is slow in a virtual machine.
             command.addAll(
                     List.of("-XX:+AlwaysPreTouch", "-Xms" + heapMib(job) + "m", "-Xmx" + 3 * heapMib(job) + "m"));
-            // With the usual inlining, the optimising compiler is still busy a minute into the peak.
-            command.addAll(List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5"));
+            command.addAll(LESS_INLINING);
             command.addAll(job.hasCoordinator() ? COORDINATORS_COLLECTOR : cellsCollector(job));
             if (System.getProperty("os.name").equals("Linux")) {
                 command.add("-XX:+UseTransparentHugePages");
