@@ -43,4 +43,3 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 
 At `00dc0371`, none of these has a test yet.
 
-- Of 1,500 ordinary seeds from 9700001, seed 9700679 fails `no-bag-blocked`: a device turned attempts away for 35 s.

@@ -162,6 +162,12 @@ final class Share {
         return failed && !last.getBag().isEmpty() ? last : null;
     }
 
+    boolean hasJustAskedToBind() {
+        return awaited
+                && request.getGoalValue() < Advance.Goal.VOTE_VALUE
+                && home.tenure.steadyUs() - requestedUs < 2 * REPEAT_AFTER_US;
+    }
+
     boolean isOverdue() {
         return sentUs != NOT_SENT
                 && home.tenure.steadyUs() - heardUs > 2 * (REPEAT_AFTER_US + home.peers.answerUs(building));

@@ -47,10 +47,14 @@ final class Shares {
 
     /**
      * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
-     * merely on its way is no worse than what stopped the round before.
+     * merely on its way, or has only just been queued, is no worse than what stopped the round before.
      */
     Progress waitingFor(Progress lastObstacle) {
         Progress blamed = home.participant.waitingFor(txn);
+        Share own = get(home.tenure.building());
+        if (round > 1 && own != null && own.hasJustAskedToBind()) {
+            blamed = lastObstacle;
+        }
         for (Share share : all()) {
             if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
                 blamed = share.progress.getReason() != Reason.NO_REASON
