@@ -929,7 +929,7 @@ components:
       type: object
       properties:
         name: {type: string}
-        kind: {type: string, enum: [rule, device, bag, transaction]}
+        kind: {type: string, enum: [rule, interlock, device, bag, transaction]}
         facts: {type: array, items: {type: string}}
         items:
           type: array

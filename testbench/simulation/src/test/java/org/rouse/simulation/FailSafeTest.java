@@ -130,6 +130,14 @@ class FailSafeTest {
         });
     }
 
+    @TestFactory
+    Stream<DynamicTest> aLeakStopsThePumpWhateverElseIsLost() {
+        return losses("pump-and-valve", "h/plant-1", loss -> {
+            loss.plant.always("the pump has a way out", now -> now.of("pump") == 0 || now.of("valve") == 100);
+            loss.stands("pump", 0, 45, "leak");
+        });
+    }
+
     private Stream<DynamicTest> losses(String example, String zone, Consumer<Loss> safe) {
         Scenario shipped = ScenarioFolder.load(OutputTrace.folder(example));
         return shipped.site().devices().stream().flatMap(device -> Stream.of("kill", "override")

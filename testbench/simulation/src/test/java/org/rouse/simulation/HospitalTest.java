@@ -57,6 +57,15 @@ class HospitalTest {
     }
 
     @RepeatedTest(SEEDS)
+    void aLeakShutsTheValveOnlyOnceThePumpHasStopped(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("pump-and-valve", "h/plant-1", run.getCurrentRepetition(), out);
+
+        plant.always("the pump has a way out", now -> now.of("pump") == 0 || now.of("valve") == 100);
+        assertThat(levels(plant, "pump", 4, 19, 29, 45)).containsExactly(0, 80, 80, 0);
+        assertThat(levels(plant, "valve", 4, 19, 29, 45)).containsExactly(0, 100, 100, 0);
+    }
+
+    @RepeatedTest(SEEDS)
     void anAirlockNeverUnlocksBothDoors(RepetitionInfo run) {
         OutputTrace plant = OutputTrace.of("airlock", "h/airlock", run.getCurrentRepetition(), out);
 

@@ -671,6 +671,28 @@ class WiredFanTest {
         assertThat(site.tuples(FAN)).noneMatch(tuple -> tuple.contains("celsius"));
     }
 
+    @Test
+    void aWiredFanThatIsStartedAtItsPanelBreaksItsInterlockAndKeepsTheDamperFromShutting() {
+        Map<String, String> files = new HashMap<>(FILES);
+        files.put("rules/b.rules", "never choked; b1/fan (\"speed\", > 0); b1/damper (\"position\", < 10); end");
+        site.await(site.campus.apply(SiteFiles.of(files)));
+        decide(
+                "put b1/damper (\"position\", 50); then; put b1/fan (\"speed\", 80); then; put b1/fan (\"speed\", 0); then; put b1/damper (\"position\", 0)");
+        site.pass(3);
+        assertThat(site.moves("b1/damper")).hasSize(2);
+
+        drive.registers.put("HOLDING 1", 300);
+        site.pass(4);
+        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarmsList())
+                .anyMatch(alarm -> alarm.getKind().equals("interlock")
+                        && alarm.getText().contains("b1/fan stands at (\"speed\", 30)"));
+        assertThat(decide("put b1/damper (\"position\", 50)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(decide("put b1/damper (\"position\", 0)").getDetail())
+                .contains("the interlock choked", "manual override");
+    }
+
     private void changeTheDemandWhileTheDamperIsSlowToVote() {
         site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
         site.stimulate("b1/demand", "percent", Value.of(30));

@@ -135,4 +135,9 @@ public final class Names {
     private static boolean isNameCharacter(int c) {
         return c == '-' || c == '.' || c == ':' || c == '/' || isWordCharacter(c);
     }
+
+    /** Whether a name that an operator gave stands for this rule: it is its own, or its template's. */
+    public static boolean standsFor(String given, String rule) {
+        return rule.equals(given) || (rule.startsWith(given) && rule.charAt(given.length()) == ':');
+    }
 }

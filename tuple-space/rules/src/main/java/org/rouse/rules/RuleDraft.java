@@ -151,9 +151,7 @@ final class RuleDraft {
                     : line instanceof Line.Put put ? put.write().word() : "set or drop";
             throw new SyntaxException(number, word + " cannot stand in when; write do above it");
         }
-        if (!where.tests().isEmpty() && (line.bag() == null || !Glob.isGlob(line.bag()))) {
-            throw new SyntaxException(number, "where chooses among the devices of a glob, and this line has no *");
-        }
+        where.checkOn(line.bag(), number);
         scope.admit(line, inWhen, number);
         (inWhen ? when : section == Section.DO ? actions : otherwise).add(stages.place(line, number));
         filters.add(where);

@@ -8,7 +8,7 @@ import org.rouse.rules.grammar.RuleLexer;
 import org.rouse.rules.grammar.RuleParser;
 import org.rouse.tuples.Tuple;
 
-/** Gathers the statements of a file into bags and rules, going on after each mistake. */
+/** Gathers the statements of a file into bags, rules and interlocks, going on after each mistake. */
 final class RuleFileReader {
     private static final int MOST_MISTAKES = 10_000;
     private static final int MOST_LOOPS = 8;
@@ -17,7 +17,9 @@ final class RuleFileReader {
     private final List<RuleFile.BagTemplate> bags = new ArrayList<>();
     private final List<RuleFile.RuleTemplate> rules = new ArrayList<>();
     private final List<SyntaxException> mistakes = new ArrayList<>();
+    private final List<RuleFile.InterlockTemplate> interlocks = new ArrayList<>();
     private @Nullable RuleDraft draft;
+    private @Nullable InterlockDraft interlock;
 
     RuleFileReader(String text) {
         statements = new Statements(text);
@@ -38,10 +40,13 @@ final class RuleFileReader {
                 if (draft != null) {
                     draft.mistaken(variables);
                 }
+                if (interlock != null) {
+                    interlock.mistaken();
+                }
             }
         }
         closeUnended();
-        return new RuleFile(List.copyOf(bags), List.copyOf(rules), List.copyOf(mistakes));
+        return new RuleFile(List.copyOf(bags), List.copyOf(rules), List.copyOf(interlocks), List.copyOf(mistakes));
     }
 
     // A keyword takes effect even if the rest of its line is wrong, so that the lines below it are not blamed too.
@@ -52,6 +57,10 @@ final class RuleFileReader {
                 closeUnended();
                 draft = new RuleDraft(first.getLine());
             }
+            case RuleLexer.NEVER -> {
+                closeUnended();
+                interlock = new InterlockDraft(first.getLine());
+            }
             case RuleLexer.WHEN -> inRule(first).beginWhen(first.getLine());
             case RuleLexer.DO -> inRule(first).beginDo(first.getLine());
             case RuleLexer.ELSE -> inRule(first).beginElse(first.getLine());
@@ -61,7 +70,9 @@ final class RuleFileReader {
 
     private void take(RuleParser.StatementContext statement) {
         Token first = statement.getStart();
-        if (statement instanceof RuleParser.BagStatementContext bag) {
+        if (interlock != null) {
+            take(statement, interlock);
+        } else if (statement instanceof RuleParser.BagStatementContext bag) {
             declare(bag);
         } else if (statement instanceof RuleParser.RuleStatementContext rule) {
             List<RuleFile.Loop> loops = loops(rule.loops());
@@ -86,6 +97,27 @@ final class RuleFileReader {
             RuleDraft ended = inRule(first);
             close(ended);
             ended.checkComplete(first.getLine());
+        } else if (statement instanceof RuleParser.OutputStatementContext
+                || statement instanceof RuleParser.ChoiceStatementContext) {
+            throw InterlockDraft.strayLine(first.getLine());
+        }
+    }
+
+    private void take(RuleParser.StatementContext statement, InterlockDraft open) {
+        int number = statement.getStart().getLine();
+        if (statement instanceof RuleParser.NeverStatementContext never) {
+            List<RuleFile.Loop> loops = loops(never.loops());
+            new Scope(List.of()).checkName(never.NAME().getText(), false, number);
+            open.name(never.NAME().getText(), loops, scopeOf(loops));
+        } else if (statement instanceof RuleParser.OutputStatementContext output) {
+            open.add(output);
+        } else if (statement instanceof RuleParser.ChoiceStatementContext choice) {
+            open.add(choice);
+        } else if (statement instanceof RuleParser.EndStatementContext) {
+            interlock = null;
+            open.end().ifPresent(interlocks::add);
+        } else {
+            throw InterlockDraft.strayLine(number);
         }
     }
 
@@ -139,6 +171,11 @@ final class RuleFileReader {
     }
 
     private void closeUnended() {
+        if (interlock != null) {
+            mistakes.add(
+                    new SyntaxException(interlock.start(), "this interlock has no end; write end after its last line"));
+            interlock = null;
+        }
         if (draft != null) {
             if (!draft.isMistaken()) {
                 mistakes.add(new SyntaxException(draft.start(), "this rule has no end; write end after its last line"));

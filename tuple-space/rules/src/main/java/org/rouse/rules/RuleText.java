@@ -24,7 +24,9 @@ public final class RuleText {
         if (!file.mistakes().isEmpty()) {
             throw file.mistakes().get(0);
         }
-        if (file.rules().size() != 1 || !file.bags().isEmpty()) {
+        if (file.rules().size() != 1
+                || !file.bags().isEmpty()
+                || !file.interlocks().isEmpty()) {
             throw new SyntaxException(1, "expected one rule and nothing else");
         }
         RuleFile.RuleTemplate only = file.rules().get(0);

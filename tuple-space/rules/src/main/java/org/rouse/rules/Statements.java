@@ -82,15 +82,25 @@ final class Statements {
         }
     }
 
-    /** Gives names one form, however they were typed. A string is data, and stays as it is. */
+    /** Gives names one form, however they were typed. A string is data, and stays as it is. An interlock's lines start with a name, so they get a mode of their own. */
     private static final class ComposingLexer extends RuleLexer {
+        private boolean inInterlock;
+        private boolean startsAStatement = true;
+
         ComposingLexer(String text) {
             super(CharStreams.fromString(text));
         }
 
         @Override
         public Token emit() {
-            if (_type == NAME || _type == ANY_OF || _type == ALL_OF || _type == VARIABLE) {
+            if (startsAStatement && (_type == NEVER || _type == END || _type == RULE || _type == BAG)) {
+                inInterlock = _type == NEVER;
+            }
+            startsAStatement = _type == NEWLINE || _type == SEMI || _type == CLOSE;
+            if (inInterlock && (_type == NEWLINE || _type == SEMI)) {
+                mode(OUTPUTS);
+            }
+            if (_type == OUTPUT || _type == NAME || _type == ANY_OF || _type == ALL_OF || _type == VARIABLE) {
                 setText(Spelling.composed(getText()));
             }
             return super.emit();

@@ -27,6 +27,7 @@ final class Unexpected {
             "else",
             "where",
             "rule",
+            "never",
             "bag",
             "priority",
             "deadline",
@@ -54,6 +55,10 @@ final class Unexpected {
         if (failure.getCtx() instanceof RuleParser.ReleaseLineContext && found.getType() == RuleLexer.COMMA) {
             return new SyntaxException(
                     found.getLine(), "release names only the point, as in: release DEVICE (\"speed\")");
+        }
+        if (failure.getCtx().getParent() instanceof RuleParser.OutputStatementContext
+                && failure.getExpectedTokens().contains(RuleLexer.OPEN)) {
+            return InterlockDraft.strayLine(found.getLine());
         }
         int rule = failure.getCtx().getRuleIndex();
         return new SyntaxException(

@@ -26,4 +26,10 @@ public record Where(List<Label> tests) {
     private static String text(Token token) {
         return token.getType() == RuleLexer.STRING ? ((Value.Text) Literals.value(token)).text() : token.getText();
     }
+
+    void checkOn(@Nullable String bag, int number) {
+        if (!tests.isEmpty() && (bag == null || !Glob.isGlob(bag))) {
+            throw new SyntaxException(number, "where chooses among the devices of a glob, and this line has no *");
+        }
+    }
 }

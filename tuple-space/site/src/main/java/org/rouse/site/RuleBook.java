@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Glob;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -36,6 +37,7 @@ final class RuleBook {
     private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
     private final Map<String, String> rulePlaces = new HashMap<>();
+    private List<Interlock> interlocks = List.of();
     private @Nullable NameTree allBags;
 
     RuleBook(
@@ -61,6 +63,9 @@ final class RuleBook {
             parsed.forEach((file, read) -> read.bags().forEach(bag -> addBags(file, bag)));
             parsed.forEach((file, read) -> read.rules().forEach(rule -> addRules(file, rule)));
             rules = owners.settle(rules);
+            if (parsed.values().stream().anyMatch(read -> !read.interlocks().isEmpty())) {
+                addInterlocks(parsed);
+            }
         }
     }
 
@@ -70,6 +75,27 @@ final class RuleBook {
 
     List<Rule> rules() {
         return rules;
+    }
+
+    List<Interlock> interlocks() {
+        return interlocks;
+    }
+
+    /** They share the rules' names, since {@code rouse why} takes either. */
+    private void addInterlocks(SortedMap<String, RuleFile> parsed) {
+        InterlockBook book =
+                new InterlockBook(inventory, globs, weight, new InterlockedRules(rules, mistakes, warnings), mistakes);
+        parsed.forEach((file, read) -> {
+            for (RuleFile.InterlockTemplate template : read.interlocks()) {
+                templates.expand(file, template.line(), template.loops(), turn -> {
+                    String name = turn.name(template.name());
+                    if (claim("the name", name, rulePlaces, file, template.line())) {
+                        book.add(name, file, template, turn);
+                    }
+                });
+            }
+        });
+        interlocks = book.all();
     }
 
     private void addBags(String file, RuleFile.BagTemplate template) {
@@ -98,7 +124,7 @@ final class RuleBook {
 
     private void addRule(String file, RuleFile.RuleTemplate template, int[] lineBytes, Templates.Turn turn) {
         Rule written = template.rule();
-        String name = turn.last().isEmpty() ? written.name() : written.name() + ":" + turn.last();
+        String name = turn.name(written.name());
         weight.add(0, name.length());
         RuleCheck check = new RuleCheck(file, inventory, mistakes, warnings);
         List<Line> when = new ArrayList<>();

@@ -96,9 +96,10 @@ final class RuleCheck {
                         : objectionToSeek((Line.Seek) line, point);
             }
         }
-        if (!allPointsKnown) {
-            return null;
-        }
+        return allPointsKnown ? noSuchPoint(name, points) : null;
+    }
+
+    static String noSuchPoint(String name, List<Point> points) {
         List<String> names = points.stream().map(Point::name).toList();
         String hint = Names.suggestion(name, names);
         return "there is no point " + Names.quoted(name) + (hint.isEmpty() ? "; its points are " + names : hint);
@@ -209,7 +210,7 @@ final class RuleCheck {
     }
 
     /** The expression's value if it needs no variable. Arithmetic that fails is for a firing to report. */
-    private static @Nullable Value constant(Expression expression) {
+    static @Nullable Value constant(Expression expression) {
         try {
             return expression.variables().isEmpty() ? expression.evaluate(Map.of()) : null;
         } catch (ArithmeticException e) {

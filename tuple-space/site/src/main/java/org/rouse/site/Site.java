@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -19,6 +20,7 @@ public final class Site {
     private final List<SiteDevice> devices;
     private final List<StoreBag> bags;
     private final List<Rule> rules;
+    private final List<Interlock> interlocks;
     private final ZoneId timeZone;
     private final Map<String, Residence> residences;
     private final List<Mistake> warnings;
@@ -30,6 +32,7 @@ public final class Site {
             List<SiteDevice> devices,
             List<StoreBag> bags,
             List<Rule> rules,
+            List<Interlock> interlocks,
             ZoneId timeZone,
             Map<String, Residence> residences,
             List<Mistake> warnings) {
@@ -37,6 +40,7 @@ public final class Site {
         this.devices = List.copyOf(devices);
         this.bags = List.copyOf(bags);
         this.rules = List.copyOf(rules);
+        this.interlocks = List.copyOf(interlocks);
         this.timeZone = timeZone;
         this.residences = Collections.unmodifiableMap(residences);
         this.warnings = List.copyOf(warnings);
@@ -82,6 +86,10 @@ public final class Site {
 
     public List<Rule> rules() {
         return rules;
+    }
+
+    public List<Interlock> interlocks() {
+        return interlocks;
     }
 
     /** The buildings that have a device or a store bag. */

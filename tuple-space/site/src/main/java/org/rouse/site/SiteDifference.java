@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 
@@ -21,6 +22,7 @@ public record SiteDifference(
         Changes devices,
         Changes bags,
         Changes rules,
+        Changes interlocks,
         List<String> moves,
         @Nullable String timeZone,
         List<String> withoutEffect) {
@@ -34,6 +36,7 @@ public record SiteDifference(
                 changes(before, after, Site::devices, SiteDevice::name, device -> device),
                 changes(before, after, Site::bags, StoreBag::name, StoreBag::name),
                 changes(before, after, Site::rules, Rule::name, RuleText::print),
+                changes(before, after, Site::interlocks, Interlock::name, interlock -> interlock),
                 before == null ? List.of() : moves(before, after),
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null

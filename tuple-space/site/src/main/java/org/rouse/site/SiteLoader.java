@@ -77,6 +77,7 @@ public final class SiteLoader {
                 inventory.devices(),
                 book.bags(),
                 book.rules(),
+                book.interlocks(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 buildings.residences(),
                 warnings.inOrder());

@@ -21,6 +21,10 @@ final class Templates {
 
     /** One turn of a template's loops. {@code last} is the value of its last variable, or empty if it has none. */
     record Turn(Map<String, String> values, String last) {
+        String name(String template) {
+            return last.isEmpty() ? template : template + ":" + last;
+        }
+
         String fill(String name) {
             return Placeholders.fill(name, variable -> requireNonNull(values.get(variable)));
         }

@@ -13,7 +13,8 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
-import org.rouse.shard.state.Notes;
+import org.rouse.rules.Names;
+import org.rouse.shard.interlock.InterlockJudge;
 
 /**
  * One page of a walk back through a member's decisions, which stops at the first that the member lacks. A decision that
@@ -144,14 +145,15 @@ final class HistoryWalk {
         }
         String name = recall.getName();
         return name.isEmpty()
-                || Notes.names(name, decision.getRule())
+                || Names.standsFor(name, decision.getRule())
                 || name.equals(decision.getKey())
                 || name.equals(decision.getBy())
                 || (decision.hasFollows()
                         && name.equals(Protos.text(decision.getFollows().getTxn())))
+                || InterlockJudge.wasRefusedBy(name, decision)
                 || isIn(decision.getBag(), name)
                 || decision.getOpsList().stream()
-                        .anyMatch(op -> isIn(op.getBag(), name) || Notes.names(name, op.getOwner()))
+                        .anyMatch(op -> isIn(op.getBag(), name) || Names.standsFor(name, op.getOwner()))
                 || name.equals(Protos.text(decision.getTxn()));
     }
 

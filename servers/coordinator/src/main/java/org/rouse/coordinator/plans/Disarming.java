@@ -25,12 +25,14 @@ import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.InterlockIndex;
 
 /**
  * The safety rules that a change of the site would disarm. A rule is disarmed if it goes or loses its priority, if it no longer
@@ -72,6 +74,7 @@ public final class Disarming {
                 change -> change.before().getSafetyRulesList().forEach(rule -> needed.addAll(rule.getDevicesList())));
         changes.forEach(change -> compareDevices(change, needed));
         compareRules(inForce, changes);
+        changes.forEach(this::compareInterlocks);
     }
 
     /** A sentence for each rule that is disarmed whatever state the devices are in. */
@@ -161,6 +164,26 @@ public final class Disarming {
                 compareBags(rule, kept, alike);
             } else {
                 alike.get().filter(newNames::contains).findFirst().ifPresentOrElse(newNames::remove, () -> end(rule));
+            }
+        }
+    }
+
+    /** An interlock lives on under its name, or under another with the same devices. */
+    private void compareInterlocks(PlanChange change) {
+        Set<String> names = new HashSet<>();
+        Set<Set<String>> guarded = new HashSet<>();
+        for (Interlock interlock : InterlockIndex.read(change.after())) {
+            names.add(interlock.name());
+            guarded.add(Set.copyOf(interlock.devices()));
+        }
+        for (Interlock interlock : InterlockIndex.read(change.before())) {
+            if (!names.contains(interlock.name())
+                    && !consent.mayDisarm(interlock.name())
+                    && interlock.devices().stream().noneMatch(this::goesOutOfService)
+                    && !guarded.contains(
+                            interlock.devices().stream().map(this::nameAfter).collect(Collectors.toSet()))) {
+                ended.add("the new site lacks the interlock " + interlock.name() + "; if that is meant, give --disarm "
+                        + interlock.name());
             }
         }
     }

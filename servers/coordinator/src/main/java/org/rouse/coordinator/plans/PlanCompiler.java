@@ -28,6 +28,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.TiedLines;
+import org.rouse.shard.state.InterlockIndex;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
@@ -80,6 +81,8 @@ public final class PlanCompiler {
         compiler.book.keepTheRest();
         compiler.addBags();
         compiler.addRules();
+        site.interlocks().forEach(interlock -> compiler.plan(interlock.building())
+                .addInterlocks(InterlockIndex.spec(interlock)));
         return new CompiledSite(compiler.changedPlans(version), compiler.book.entries(), cells);
     }
 

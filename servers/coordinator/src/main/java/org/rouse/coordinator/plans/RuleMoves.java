@@ -19,7 +19,7 @@ import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
-import org.rouse.shard.state.Notes;
+import org.rouse.rules.Names;
 
 /**
  * The rules that a change of the site takes out of reach of an order that disables them. An order is kept by name in the shard
@@ -175,7 +175,7 @@ public final class RuleMoves {
         orders.forEach((building, names) -> names.forEach(order -> {
             escaping(building, order).forEach(rule -> rules.add(rule.rule));
             homesAfter.forEach((rule, home) -> {
-                if (home.equals(building) && Notes.names(order, rule)) {
+                if (home.equals(building) && Names.standsFor(order, rule)) {
                     rules.add(rule);
                 }
             });

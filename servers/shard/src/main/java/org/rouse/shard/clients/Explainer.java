@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -18,6 +19,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -25,6 +27,8 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.HoldRows;
+import org.rouse.shard.interlock.InterlockJudge;
+import org.rouse.shard.interlock.InterlockStatus;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -64,10 +68,12 @@ public final class Explainer {
     }
 
     private String hint(String name) {
-        List<String> rules =
-                tenure.plan().rules().values().stream().map(Rule::name).toList();
+        List<String> rules = Stream.concat(
+                        tenure.plan().rules().values().stream().map(Rule::name),
+                        tenure.plan().interlocks().all().stream().map(Interlock::name))
+                .toList();
         return rules.stream()
-                .filter(rule -> Notes.names(name, rule))
+                .filter(rule -> Names.standsFor(name, rule))
                 .findFirst()
                 .map(rule -> "; it is a template, so name one of its rules, such as " + rule)
                 .orElseGet(() -> name.contains(":")
@@ -84,6 +90,11 @@ public final class Explainer {
         for (Map.Entry<Long, Rule> rule : tenure.plan().rules().entrySet()) {
             if (rule.getValue().name().equals(name)) {
                 return rule(rule.getKey(), rule.getValue());
+            }
+        }
+        for (Interlock interlock : tenure.plan().interlocks().all()) {
+            if (interlock.name().equals(name)) {
+                return interlock(interlock);
             }
         }
         if (!name.startsWith(tenure.building() + ".")) {
@@ -186,6 +197,20 @@ public final class Explainer {
         return explanation;
     }
 
+    private Explanation.Builder interlock(Interlock interlock) {
+        InterlockStatus status = new InterlockStatus(tenure);
+        Explanation.Builder explanation =
+                Explanation.newBuilder().setKind("interlock").addAllFacts(status.story(interlock));
+        recent.newest(decision -> InterlockJudge.wasRefusedBy(interlock.name(), decision), DECISIONS_SHOWN)
+                .forEach(decision -> explanation.addFacts(outcome(decision)));
+        for (Interlock.Term term : interlock.terms()) {
+            term.devices()
+                    .forEach(device -> explanation.addItems(
+                            item(term.text(device), device).setVerdict(status.verdict(device, term))));
+        }
+        return explanation;
+    }
+
     private Explanation.Builder bag(String name) {
         DeviceSpec device = tenure.plan().devices().get(name);
         Explanation.Builder explanation = Explanation.newBuilder()
@@ -193,6 +218,9 @@ public final class Explainer {
                 .addItems(item(name, name));
         if (device != null) {
             explanation.addAllFacts(DeviceStory.of(device, tenure));
+            tenure.plan().interlocks().on(name).stream()
+                    .limit(TUPLES_SHOWN)
+                    .forEach(interlock -> explanation.addFacts("The interlock " + interlock.name() + " names it."));
         }
         tenure.state().staged().on(name).stream()
                 .filter(part -> part.getOpsCount() > 0)

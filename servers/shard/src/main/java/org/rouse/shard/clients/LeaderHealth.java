@@ -9,16 +9,18 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.interlock.InterlockStatus;
+import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Sweeps;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
-import org.rouse.shard.state.Notes;
 
 /** A leader's counts, and the conditions that it notices. */
 public final class LeaderHealth {
@@ -132,11 +134,19 @@ public final class LeaderHealth {
                                 + " tells the outcome, and rules may not see it change; bring that shard's coordinators back",
                         held.sinceUs())));
         for (Disabled order : tenure.state().notes().disabled(nowUs)) {
-            if (tenure.plan().rules().values().stream().anyMatch(rule -> Notes.names(order.getRule(), rule.name()))) {
+            if (tenure.plan().rules().values().stream()
+                    .anyMatch(rule -> Names.standsFor(order.getRule(), rule.name()))) {
                 status.addAlarms(deviceAlarms.alarm(
                         "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
             }
         }
+        new JoinOrder(tenure)
+                .alarms()
+                .forEach((device, text) -> status.addAlarms(deviceAlarms.alarm("waiting", device, text, nowUs)));
+        new InterlockStatus(tenure)
+                .alarms()
+                .forEach((interlock, text) ->
+                        status.addAlarms(deviceAlarms.alarm(InterlockStatus.ALARM_KIND, interlock, text, nowUs)));
         for (StagedPart part : waiting()) {
             long dueUs = part.getSinceSteadyUs() + WAITING_ALARM_US;
             if (dueUs < nowUs) {

@@ -1,6 +1,7 @@
 package org.rouse.shard.editing;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Interlock;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -20,6 +22,7 @@ import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.state.InterlockIndex;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Succession;
 
@@ -164,6 +167,12 @@ public final class Changeover {
                 bags.add(device.getName());
             }
         }
+        Set<Interlock> inForce = new HashSet<>(old.interlocks().all());
+        InterlockIndex.read(plan).stream()
+                .filter(interlock -> !inForce.contains(interlock))
+                .flatMap(interlock -> interlock.devices().stream())
+                .filter(old.devices()::containsKey)
+                .forEach(bags::add);
         Set<String> stores =
                 plan.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
         old.source().getBagsList().stream()

@@ -38,7 +38,6 @@ import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
-import org.rouse.shard.state.Notes;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
@@ -208,7 +207,7 @@ public final class Firings {
     public void disable(Disable order, Consumer<ShardReply> reply) {
         List<String> named = tenure.plan().rules().values().stream()
                 .map(Rule::name)
-                .filter(rule -> Notes.names(order.getRule(), rule))
+                .filter(rule -> Names.standsFor(order.getRule(), rule))
                 .toList();
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
@@ -237,7 +236,7 @@ public final class Firings {
             answer.setExplanation(Explanation.newBuilder().addAllFacts(named));
         }
         for (Trigger trigger : triggers.values()) {
-            if (!Notes.names(order.getRule(), trigger.rule.name())) {
+            if (!Names.standsFor(order.getRule(), trigger.rule.name())) {
                 continue;
             }
             Disabled still = tenure.state().notes().disabled(trigger.rule.name(), tenure.steadyUs());
@@ -259,7 +258,7 @@ public final class Firings {
     /** An order stays when its rule leaves, and would hold again if that came back. */
     private boolean replacesAnother(Disabled order) {
         return tenure.state().notes().disabled(tenure.steadyUs()).stream()
-                .anyMatch(other -> Notes.names(order.getRule(), other.getRule()));
+                .anyMatch(other -> Names.standsFor(order.getRule(), other.getRule()));
     }
 
     /** Changes to that building's bags have been passed over, so nobody can tell which matches they made. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,11 @@ public final class FollowUps {
             @Override
             public Culprit culprit() {
                 return Culprit.stagesOf(first.getStage().getTxn());
+            }
+
+            @Override
+            public Optional<String> actsFor() {
+                return Optional.of(first.getSafetyRule());
             }
 
             @Override

@@ -125,7 +125,11 @@ final class RoundRequests {
             request.setHeldUp(heldUp);
         }
         if (transaction.work.urgency() == Urgency.SAFETY) {
-            request.setSafetyRule(transaction.work.cause().getDecision().getRule());
+            request.setSafetyRule(transaction
+                    .work
+                    .owner()
+                    .actsFor()
+                    .orElse(transaction.work.cause().getDecision().getRule()));
         }
         if (!share.isHome()) {
             request.addAllWatched(script.watchedIn(share.building));
@@ -146,6 +150,8 @@ final class RoundRequests {
                     .setSkip(transaction.backtracking.skip(step))
                     .setEndsAtAFault(!transaction.isOnTrial()
                             && !script.steps().get(step).when())
+                    .setCommandsFollow(!script.otherBuildings().isEmpty()
+                            && !script.showsAllCommands(step, goal == Advance.Goal.REHEARSE))
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
             if (!share.isHome()) {

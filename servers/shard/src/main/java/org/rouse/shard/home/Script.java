@@ -261,11 +261,20 @@ record Script(
      * masked. A rehearsal sees its own lines alone.
      */
     boolean showsAllClaims(int step, boolean rehearsal) {
-        for (int index = rehearsal ? 0 : step + 1; index < steps.size(); index++) {
+        return showsAll(step, rehearsal, steps.size(), Line.Put::claims);
+    }
+
+    /** The same for all that may command a device, which no late step does. */
+    boolean showsAllCommands(int step, boolean rehearsal) {
+        return showsAll(step, rehearsal, early, put -> true);
+    }
+
+    private boolean showsAll(int step, boolean rehearsal, int end, Predicate<Line.Put> counts) {
+        for (int index = rehearsal ? 0 : step + 1; index < end; index++) {
             Step other = steps.get(index);
             if (index != step
                     && other.building.equals(steps.get(step).building)
-                    && other.lines.stream().anyMatch(line -> line instanceof Line.Put put && put.claims())) {
+                    && other.lines.stream().anyMatch(line -> line instanceof Line.Put put && counts.test(put))) {
                 return false;
             }
         }

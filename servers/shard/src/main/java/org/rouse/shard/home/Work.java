@@ -3,6 +3,7 @@ package org.rouse.shard.home;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -69,7 +70,12 @@ public record Work(
             return null;
         }
 
-        /** A hold has stopped one of its rounds. */
+        /** Of a follow-up: the {@code safety} rule whose commit it follows. */
+        default Optional<String> actsFor() {
+            return Optional.empty();
+        }
+
+        /** A hold or an interlock has stopped one of its rounds. */
         default void keptWaiting() {}
 
         /** Of a rule: what holds have done to its matches, in this attempt or in earlier ones. */

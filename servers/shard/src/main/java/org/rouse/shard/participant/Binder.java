@@ -46,6 +46,7 @@ final class Binder {
     private final Rechecks rechecks;
     private final Troubles troubles;
     private final HoldGuard holdGuard;
+    private final InterlockGuard interlockGuard;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -65,11 +66,13 @@ final class Binder {
             Searches searches,
             AwaitedTuples awaited,
             StilledBags stilled,
+            InterlockGuard interlockGuard,
             Troubles troubles) {
         this.troubles = troubles;
         this.searches = searches;
         this.awaited = awaited;
         this.stilled = stilled;
+        this.interlockGuard = interlockGuard;
         this.tenure = tenure;
         this.claims = claims;
         this.reach = reach;
@@ -220,6 +223,7 @@ final class Binder {
             }
         }
         Progress held = holdGuard.objection(branch, effects);
+        held = held != null ? held : interlockGuard.objection(branch, effects);
         if (held != null) {
             return held;
         }

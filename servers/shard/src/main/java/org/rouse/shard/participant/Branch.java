@@ -81,6 +81,9 @@ final class Branch {
     /** If a hold has kept it waiting: when it began, on this shard's steady clock. */
     long heldUpSinceUs = Long.MAX_VALUE;
 
+    /** The interlocks that would have stopped it, if its rule were not exempt. */
+    List<String> passedInterlocks = List.of();
+
     boolean reachedGoal;
 
     /** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */

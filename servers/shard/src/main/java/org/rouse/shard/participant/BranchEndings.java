@@ -64,6 +64,7 @@ final class BranchEndings {
         resolve(branch, true);
         promises.committed(branch);
         holdGuard.committed(branch);
+        InterlockGuard.committed(branch, tenure);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

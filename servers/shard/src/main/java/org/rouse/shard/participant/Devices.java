@@ -26,6 +26,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.TokenBucket;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Expired;
@@ -54,6 +55,7 @@ public final class Devices implements Cells.Listener {
     private final BagClaims claims;
     private final DeviceOrders orders;
     private final Reach reach;
+    private final JoinOrder joinOrder;
     private final Backlogs backlogs;
     private final Ballots ballots;
     private final Offers offers;
@@ -85,6 +87,7 @@ public final class Devices implements Cells.Listener {
         this.claims = claims;
         this.orders = orders;
         this.reach = reach;
+        joinOrder = new JoinOrder(tenure);
         this.backlogs = backlogs;
         this.ballots = ballots;
         this.onApplied = onApplied;
@@ -258,6 +261,7 @@ public final class Devices implements Cells.Listener {
             ballots.wiped(device);
             if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
+                    || joinOrder.putsOff(device.getName())
                     || !mayJoin(device)) {
                 return;
             }
@@ -475,6 +479,9 @@ public final class Devices implements Cells.Listener {
                 if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, tenure.steadyUs()));
                 }
+            }
+            if (tenure.plan().interlocks().names(device.getName())) {
+                tenure.wakeups().signal(device.getName());
             }
             tenure.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
             if (part.hasTimed()) {

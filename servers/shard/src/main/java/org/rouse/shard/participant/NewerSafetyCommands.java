@@ -57,7 +57,7 @@ final class NewerSafetyCommands {
                 return branch.failed(
                         branch.request.getForClient() ? Reason.NOK : Reason.SUPERSEDED,
                         op.getBag(),
-                        "it waited for a hold, and meanwhile "
+                        "it was kept waiting, and meanwhile "
                                 + (command.getRule().isEmpty()
                                         ? "a safety request"
                                         : "the safety rule " + command.getRule())

@@ -53,6 +53,7 @@ public final class Participant {
     private final Reach reach;
     private final Promises promises;
     private final HoldGuard holdGuard;
+    private final InterlockGuard interlockGuard;
     private final Searches searches;
     private final AwaitedTuples awaited;
     private final StilledBags stilled;
@@ -74,6 +75,7 @@ public final class Participant {
         holdGuard = new HoldGuard(tenure, claims);
         DeviceOrders orders = new DeviceOrders(tenure, cells, claims);
         reach = new Reach(tenure, cells, orders);
+        interlockGuard = new InterlockGuard(tenure, claims, reach, this::stop);
         Backlogs backlogs = new Backlogs(tenure);
         searches = new Searches(tenure, claims);
         awaited = new AwaitedTuples(tenure, claims);
@@ -85,7 +87,17 @@ public final class Participant {
                 tenure,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, stilled, troubles),
+                new Binder(
+                        tenure,
+                        claims,
+                        reach,
+                        backlogs,
+                        promises,
+                        searches,
+                        awaited,
+                        stilled,
+                        interlockGuard,
+                        troubles),
                 this::pursueGoal,
                 this::stop);
         SharedVotes sharing = new SharedVotes(tenure, claims, orders);
@@ -355,6 +367,7 @@ public final class Participant {
             return;
         }
         Progress held = branch.wantsVotes() ? holdGuard.objection(branch, List.of()) : null;
+        held = held == null && branch.wantsVotes() ? interlockGuard.objection(branch, List.of()) : held;
         if (held != null) {
             stop(branch, held);
             return;

@@ -30,6 +30,7 @@ final class Reach {
     private final Map<String, Long> silentSince = new LinkedHashMap<>();
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
+    private final Map<String, Long> answered = new HashMap<>();
     private final Unanswered unanswered = new Unanswered();
     private final WindowSearches searches = new WindowSearches();
 
@@ -99,7 +100,15 @@ final class Reach {
         }
     }
 
+    /** When a device that an interlock names last answered a probe. */
+    long answeredUs(String device) {
+        return answered.getOrDefault(device, Long.MIN_VALUE / 2);
+    }
+
     void reachable(DeviceSpec device, int forMs) {
+        if (tenure.plan().interlocks().names(device.getName())) {
+            answered.put(device.getName(), tenure.steadyUs());
+        }
         if (!device.getOnDemand()) {
             attentiveUntil.put(device.getName(), forMs == 0 ? Long.MAX_VALUE : tenure.steadyUs() + forMs * 1000L);
         }
@@ -125,6 +134,8 @@ final class Reach {
             silentSince.compute(to, (same, another) -> before.get(from));
             unanswered.forget(from);
             unanswered.forget(to);
+            answered.remove(from);
+            answered.remove(to);
         });
     }
 
@@ -153,7 +164,7 @@ final class Reach {
                 : null;
     }
 
-    private void probe(DeviceSpec device, Urgency urgency) {
+    void probe(DeviceSpec device, Urgency urgency) {
         Long lastUs = probed.get(device.getName());
         boolean joined = tenure.state().device(device.getName()).incarnation() > 0;
         if (joined && (lastUs == null || tenure.steadyUs() - lastUs >= PROBE_EVERY_US)) {

@@ -30,6 +30,7 @@ public final class DeviceState {
     long nonce;
     boolean mustJoin;
     boolean joinedBlind;
+    boolean restored;
     boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
@@ -96,6 +97,7 @@ public final class DeviceState {
         nonce = other.nonce;
         mustJoin = other.mustJoin;
         joinedBlind = other.joinedBlind;
+        restored = other.restored;
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
@@ -127,6 +129,7 @@ public final class DeviceState {
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
         joinedBlind = image.getJoinedBlind();
+        restored = image.getRestored();
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
@@ -163,6 +166,7 @@ public final class DeviceState {
                 .setNonce(nonce)
                 .setMustJoin(mustJoin)
                 .setJoinedBlind(joinedBlind)
+                .setRestored(restored)
                 .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)
                 .setSampledSteadyUs(sampledUs)
@@ -204,6 +208,11 @@ public final class DeviceState {
     /** Whether no unit has this incarnation: the device was replaced, or its shard has a new epoch. */
     public boolean mustJoin() {
         return mustJoin;
+    }
+
+    /** Whether its next snapshot may move an interlocked output as no commit has: it is from a backup, or for another unit. */
+    public boolean mayJumpAtItsJoin() {
+        return mustJoin && (restored || beforeResume == null);
     }
 
     /** Whether another building's shard may still serve its unit. It is in no roster meanwhile. */

@@ -246,6 +246,7 @@ final class MendingFacts {
         DeviceState device = state.device(name);
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
+        device.restored = state.plan.interlocks().names(name);
         device.holds = ActuatorHolds.NONE;
         device.safetyCommands = SafetyCommands.shifted(image.getSafetyCommandsList(), steadyUs);
         if (state.factVersion >= 3) {

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Names;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
@@ -44,16 +45,11 @@ public final class Notes {
         }
     }
 
-    /** Whether a name that an operator gave stands for this rule: it is its own, or its template's. */
-    public static boolean names(String given, String rule) {
-        return rule.equals(given) || (rule.startsWith(given) && rule.charAt(given.length()) == ':');
-    }
-
     /** The order that keeps the rule from firing longest, or null if it may fire. */
     public @Nullable Disabled disabled(String rule, long steadyUs) {
         Disabled longest = null;
         for (Disabled order : disabled.values()) {
-            if (names(order.getRule(), rule)
+            if (Names.standsFor(order.getRule(), rule)
                     && order.getUntilSteadyUs() > (longest == null ? steadyUs : longest.getUntilSteadyUs())) {
                 longest = order;
             }
@@ -145,7 +141,10 @@ public final class Notes {
         boolean spared = order.getSparesLonger()
                 && !order.getRule().equals(other.getRule())
                 && other.getUntilSteadyUs() > order.getUntilSteadyUs();
-        return order.getEdit() == 0 && !other.equals(order) && names(order.getRule(), other.getRule()) && !spared;
+        return order.getEdit() == 0
+                && !other.equals(order)
+                && Names.standsFor(order.getRule(), other.getRule())
+                && !spared;
     }
 
     /** Of two orders for one name, the longer stands. */

@@ -35,6 +35,7 @@ public final class Plan {
     private final Set<String> watchedAcrossBuildings;
     private final Set<String> farAlternatives = new HashSet<>();
     private final String health;
+    private final InterlockIndex interlocks;
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
     private volatile byte @Nullable [] bytes;
@@ -67,6 +68,7 @@ public final class Plan {
         }
         this.source = interned.build();
         health = Names.health(source.getBuilding());
+        interlocks = new InterlockIndex(source);
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
         List.of(Names.CLOCK, Names.ALARMS, health).forEach(bag -> storeBags.put(bag, true));
@@ -133,6 +135,10 @@ public final class Plan {
     /** The name of this building's share of the bag {@code health}. */
     public String health() {
         return health;
+    }
+
+    public InterlockIndex interlocks() {
+        return interlocks;
     }
 
     public Set<String> stores() {

@@ -85,7 +85,7 @@ public final class StagedParts {
         return part.getCommittedAs().isEmpty() ? part.getBag() : part.getCommittedAs();
     }
 
-    void promise(TxnId txn, List<Op> ops, Urgency urgency, long steadyUs) {
+    void promise(TxnId txn, List<Op> ops, Urgency urgency, String rule, long steadyUs) {
         Map<List<?>, StagedPart.Builder> parts = new LinkedHashMap<>();
         for (Op op : ops) {
             if (Ops.writes(op) && state.plan.owns(op.getBag()) && (op.getStage() > 0 || op.getNumber() > 0)) {
@@ -94,6 +94,7 @@ public final class StagedParts {
                                 .setStage(Stage.newBuilder().setTxn(txn).setNumber(op.getStage()))
                                 .setBag(op.getBag())
                                 .setUrgency(urgency)
+                                .setSafetyRule(state.factVersion >= 4 && urgency == Urgency.SAFETY ? rule : "")
                                 .setSinceSteadyUs(steadyUs));
                 if (op.getStage() > 0) {
                     part.addOps(op);

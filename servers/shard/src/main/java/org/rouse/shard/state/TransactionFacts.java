@@ -16,6 +16,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Stage;
+import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
@@ -78,7 +79,8 @@ final class TransactionFacts {
                     ops,
                     () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
-                state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
+                state.staged.promise(
+                        txn, ops, decided.getUrgency(), decided.getDecision().getRule(), decided.getSteadyUs());
             }
             SafetyCommands.note(
                     state,
@@ -139,7 +141,11 @@ final class TransactionFacts {
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
             if (prepared.getStaged()) {
                 state.staged.promise(
-                        prepared.getTxn(), prepared.getOpsList(), prepared.getUrgency(), resolved.getSteadyUs());
+                        prepared.getTxn(),
+                        prepared.getOpsList(),
+                        prepared.getUrgency(),
+                        prepared.getSafetyRule(),
+                        resolved.getSteadyUs());
                 StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
             }
         }
@@ -186,6 +192,7 @@ final class TransactionFacts {
                     || op.getStage() > 0) {
                 continue;
             }
+            List<TupleData> earlier = EarlierOutputs.before(state, op);
             if (op.getVerb() == Verb.GET) {
                 state.take(op.getBag(), op.getEntry().getId());
             } else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
@@ -198,7 +205,12 @@ final class TransactionFacts {
                 DeviceFacts.claim(state, op, steadyUs);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
-                DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs));
+                DeviceFacts.pend(
+                        state,
+                        op.getBag(),
+                        pending(state, op, txn, urgency, steadyUs)
+                                .addAllEarlier(earlier)
+                                .build());
             }
             if (supersedes) {
                 state.staged.written(op, txn, follows);
@@ -209,7 +221,7 @@ final class TransactionFacts {
         }
     }
 
-    private static PendingPart pending(ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs) {
+    private static PendingPart.Builder pending(ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs) {
         PendingPart.Builder part = PendingPart.newBuilder()
                 .setNumber(op.getNumber())
                 .setTxn(txn)
@@ -223,7 +235,7 @@ final class TransactionFacts {
         if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
             part.setValue(op.getEntry().getTuple().getFields(1));
         }
-        return part.build();
+        return part;
     }
 
     /** The log, not the scheduler, has the last word on store bags. */

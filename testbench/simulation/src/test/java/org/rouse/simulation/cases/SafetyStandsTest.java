@@ -137,7 +137,7 @@ class SafetyStandsTest {
 
         assertThat(stage.play(60).moves("a/gas")).containsOnly(0L);
         assertThat(answer.join().getDetail())
-                .startsWith("it waited for a hold, and meanwhile the safety rule leak commanded (\"v\", 0)");
+                .startsWith("it was kept waiting, and meanwhile the safety rule leak commanded (\"v\", 0)");
     }
 
     @Test

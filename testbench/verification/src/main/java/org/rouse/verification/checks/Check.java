@@ -37,6 +37,7 @@ public enum Check {
     THEN_ORDER(ThenOrder::check),
     PRIORITY_ARRAY(PriorityArray::check),
     WHOLE_IN_THE_PLANT(WholeInThePlant::check),
+    INTERLOCKS(InterlocksKept::check),
     HELD_TOGETHER(HeldTogether::check),
     DEADBAND(Deadbands::check),
     TRUE_HEALTH(TrueHealth::check),

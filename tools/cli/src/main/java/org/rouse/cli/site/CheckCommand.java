@@ -32,6 +32,7 @@ public final class CheckCommand implements Callable<Integer> {
                 site.devices().size(),
                 site.bags().size(),
                 site.rules().size(),
+                site.interlocks().size(),
                 site.warnings().stream().map(Mistake::toString).toList());
         checked.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
@@ -44,9 +45,11 @@ public final class CheckCommand implements Callable<Integer> {
                                 Output.count(checked.devices(), "device"),
                                 Output.count(checked.bags(), "store bag"),
                                 Output.count(checked.rules(), "rule"))
+                        + (checked.interlocks() == 0 ? "" : ", " + Output.count(checked.interlocks(), "interlock"))
                         + ".");
         return Exit.FINE;
     }
 
-    private record Checked(int buildings, int gateways, int devices, int bags, int rules, List<String> warnings) {}
+    private record Checked(
+            int buildings, int gateways, int devices, int bags, int rules, int interlocks, List<String> warnings) {}
 }

@@ -90,6 +90,7 @@ public final class PlanCommand implements Callable<Integer> {
         describe(lines, "device", plan.difference.devices());
         describe(lines, "bag", plan.difference.bags());
         describe(lines, "rule", plan.difference.rules());
+        describe(lines, "interlock", plan.difference.interlocks());
         list(lines, "Moves", "building", plan.difference.moves());
         if (plan.difference.timeZone() != null) {
             lines.add("Moves the clock that rules read to the time zone " + plan.difference.timeZone() + ".");

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "why",
-        description = "Explain a rule, a device, a bag or a recent transaction, without waking anything.")
+        description = "Explain a rule, an interlock, a device, a bag or a recent transaction, without waking anything.")
 @SuppressWarnings("NullAway.Init")
 public final class WhyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NAME", description = "Such as purge:b01/c01/lab-1, b01/c01/lab-1/fan or b01.1.42.")

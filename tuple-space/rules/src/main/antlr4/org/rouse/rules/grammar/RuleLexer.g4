@@ -4,6 +4,7 @@ lexer grammar RuleLexer;
 
 RULE     : 'rule' -> mode(DECLARED);
 BAG      : 'bag' -> mode(DECLARED);
+NEVER    : 'never' -> mode(DECLARED);
 RD       : 'rd' -> mode(TARGET);
 GET      : 'get' -> mode(TARGET);
 NONE     : 'none' -> mode(TARGET);
@@ -109,3 +110,17 @@ LABELS_SKIPPED  : (BLANK+ | REMARK) -> skip;
 LABELS_NEWLINE  : [\r\n] -> type(NEWLINE), mode(DEFAULT_MODE);
 LABELS_SEMI     : ';' -> type(SEMI), mode(DEFAULT_MODE);
 LABELS_UNKNOWN  : . -> type(UNKNOWN), mode(DEFAULT_MODE);
+
+// The start of a line between "never" and its "end". Statements puts the lexer here.
+mode OUTPUTS;
+EXEMPT          : 'exempt' -> mode(LOOPS);
+BINDS           : 'binds' -> mode(LOOPS);
+OUTPUTS_END     : 'end' -> type(END), mode(DEFAULT_MODE);
+OUTPUTS_NEVER   : 'never' -> type(NEVER), mode(DECLARED);
+OUTPUTS_RULE    : 'rule' -> type(RULE), mode(DECLARED);
+OUTPUTS_BAG     : 'bag' -> type(BAG), mode(DECLARED);
+OUTPUT          : (('any' | 'all') BLANK+)? PATH -> mode(DEFAULT_MODE);
+OUTPUTS_SKIPPED : (BLANK+ | REMARK) -> skip;
+OUTPUTS_NEWLINE : [\r\n] -> type(NEWLINE);
+OUTPUTS_SEMI    : ';' -> type(SEMI);
+OUTPUTS_UNKNOWN : . -> type(UNKNOWN), mode(DEFAULT_MODE);

@@ -7,6 +7,9 @@ options { tokenVocab = RuleLexer; }
 statement
     : BAG NAME loops? (HOLDS tuple (COMMA tuple)*)?  # bagStatement
     | RULE NAME loops?                               # ruleStatement
+    | NEVER NAME loops?                              # neverStatement
+    | OUTPUT pattern where?                          # outputStatement
+    | (EXEMPT | BINDS) NAME (COMMA NAME)*            # choiceStatement
     | PRIORITY WORD                                  # priorityStatement
     | DEADLINE duration                              # deadlineStatement
     | AT_MOST duration                               # restStatement

@@ -1,0 +1,100 @@
+package org.rouse.shard.interlock;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.rules.Interlock;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+
+/**
+ * Orders the joins after a restore, in which each device moves straight to its snapshot. One that would make an interlock's output unsafe
+ * waits for those that make another of its terms safe.
+ */
+public final class JoinOrder {
+    private final Tenure tenure;
+    private final InterlockStatus status;
+
+    public JoinOrder(Tenure tenure) {
+        this.tenure = tenure;
+        status = new InterlockStatus(tenure);
+    }
+
+    /** Whether the device's request to join is to go unanswered. It will ask again. Of some that wait for each other, the first to ask goes. */
+    public boolean putsOff(String device) {
+        ArrayDeque<String> open = new ArrayDeque<>(awaitedBy(device));
+        if (open.isEmpty()) {
+            return false;
+        }
+
+        Set<String> reached = new HashSet<>(open);
+        while (!open.isEmpty()) {
+            Set<String> further = awaitedBy(open.remove());
+            if (further.isEmpty()) {
+                return true;
+            }
+            further.stream().filter(reached::add).forEach(open::add);
+        }
+        if (reached.contains(device)) {
+            tenure.log()
+                    .record(
+                            Fact.newBuilder()
+                                    .setRaised(
+                                            Alarm.newBuilder()
+                                                    .setKind("unguarded")
+                                                    .setSubject(device)
+                                                    .setSinceUs(tenure.loop().wallUs())
+                                                    .setText(
+                                                            "its interlocks allow no safe order of joins, so it was given its commands first; check the plant")));
+        }
+        return !reached.contains(device);
+    }
+
+    /** The text of an alarm for each device that has to wait. */
+    public Map<String, String> alarms() {
+        Map<String, String> texts = new TreeMap<>();
+        for (String device : tenure.plan().interlocks().devices()) {
+            Set<String> awaited = awaitedBy(device);
+            if (!awaited.isEmpty()) {
+                texts.put(
+                        device,
+                        "an interlock keeps it from joining, and so from all commands, until "
+                                + awaited.iterator().next()
+                                + " has joined; mend that device, or take it out of the interlock");
+            }
+        }
+        return texts;
+    }
+
+    private Set<String> awaitedBy(String device) {
+        if (!tenure.state().device(device).mayJumpAtItsJoin()) {
+            return Set.of();
+        }
+        Set<String> awaited = new TreeSet<>();
+        for (Interlock interlock : tenure.plan().interlocks().on(device)) {
+            List<List<PlayedOutput>> terms = interlock.terms().stream()
+                    .map(term -> term.devices().stream()
+                            .map(name -> status.output(name, term))
+                            .toList())
+                    .toList();
+            if (terms.stream()
+                            .flatMap(List::stream)
+                            .anyMatch(output -> output.device.equals(device) && output.isCommandedUnsafe())
+                    && terms.stream().allMatch(term -> term.stream().anyMatch(output -> output.risk() != null))) {
+                terms.stream()
+                        .filter(term -> term.stream().noneMatch(PlayedOutput::isCommandedUnsafe))
+                        .flatMap(List::stream)
+                        .map(output -> output.device)
+                        .filter(other -> !other.equals(device)
+                                && !tenure.state().device(other).hasTakenItsSnapshot())
+                        .forEach(awaited::add);
+            }
+        }
+        return awaited;
+    }
+}

@@ -1,0 +1,126 @@
+package org.rouse.shard.interlock;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.TupleData;
+import org.rouse.rules.Fitness;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.PriorityLayers;
+import org.rouse.shard.state.ShardState;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * All that bears on where one output may stand.
+ *
+ * @param commanded its priority array once its device has applied every commit
+ * @param lingering the other values at which it may still stand, each with the reason
+ * @param unknown why it may stand anywhere, or null
+ * @param owed the ops that earlier commits have yet to carry out after {@code then}
+ * @param undecided the ops of other transactions that may yet commit
+ */
+public record OutputOutlook(
+        PriorityLayers commanded,
+        Map<Value, Doubt> lingering,
+        @Nullable Doubt unknown,
+        List<Op> owed,
+        List<Op> undecided) {
+    /** Why an output may not stand as it is commanded. */
+    public enum Doubt {
+        PENDING("it has yet to apply a commit", true),
+        HOLD_UNCONFIRMED("it has not been heard since its timed hold ran out", true),
+        NOT_JOINED("it has yet to join", true),
+        EQUIPMENT("the equipment shows that", true),
+        OVERRIDE("it is in manual override", false);
+
+        final String words;
+
+        /** Whether that is likely to end by itself, so that a request does well to wait. */
+        final boolean passes;
+
+        Doubt(String words, boolean passes) {
+            this.words = words;
+            this.passes = passes;
+        }
+    }
+
+    public OutputOutlook with(List<Op> otherOwed, List<Op> otherUndecided) {
+        return new OutputOutlook(commanded, lingering, unknown, otherOwed, otherUndecided);
+    }
+
+    /**
+     * From the log alone, with nothing owed or undecided.
+     *
+     * @param aliveUs the device had power at this time or later, and so has ended the brief holds that were over by then
+     */
+    public static OutputOutlook of(ShardState state, String name, String point, long nowUs, long aliveUs) {
+        DeviceState device = state.device(name);
+        DeviceSpec spec = requireNonNull(state.plan().devices().get(name));
+        Value key = Value.of(point);
+        Tuple base = state.shelves().entries(name).stream()
+                .map(Entry::tuple)
+                .filter(tuple -> tuple.get(0).equals(key))
+                .findFirst()
+                .orElseGet(() -> Tuple.point(
+                        point,
+                        Protos.value(spec.getPoints(Plan.pointIndex(spec, key)).getInitial())));
+        Map<Value, Doubt> lingering = new LinkedHashMap<>(0);
+        List<Holding> kept = new ArrayList<>(0);
+        List<Op> reachable = device.holds().isEmpty()
+                ? List.of()
+                : PriorityLayers.of(base, device.holds()).reachable();
+        for (Holding hold : device.holds()) {
+            if (!ActuatorHolds.isBrief(hold) || device.keeps(hold, nowUs)) {
+                kept.add(hold);
+            } else if (reachable.contains(hold.getOp())
+                    && ActuatorHolds.endsUs(hold, nowUs) + ActuatorHolds.BRIEF_MAY_LAG_US > aliveUs) {
+                lingering.put(PriorityLayers.value(hold.getOp()), Doubt.HOLD_UNCONFIRMED);
+            }
+        }
+        Doubt unknown = null;
+        for (PendingPart part : device.pending().values()) {
+            List<TupleData> earlier = part.getEarlierList().stream()
+                    .filter(tuple -> tuple.getFields(0).getText().equals(point))
+                    .toList();
+            earlier.forEach(tuple -> lingering.put(Protos.value(tuple.getFields(1)), Doubt.PENDING));
+            unknown = earlier.isEmpty() ? Doubt.PENDING : unknown;
+        }
+        boolean isOverridden = device.condition() == Fitness.OVERRIDE;
+        Value seen = spec.hasModbus() ? seen(device, point) : null;
+        if (seen != null) {
+            lingering.put(seen, isOverridden ? Doubt.OVERRIDE : Doubt.EQUIPMENT);
+        } else if (isOverridden) {
+            unknown = Doubt.OVERRIDE;
+        }
+        return new OutputOutlook(
+                PriorityLayers.of(base, kept),
+                lingering,
+                device.hasTakenItsSnapshot() ? unknown : Doubt.NOT_JOINED,
+                List.of(),
+                List.of());
+    }
+
+    /** What the register of wired equipment last showed. */
+    static @Nullable Value seen(DeviceState device, String point) {
+        for (KnownOutput output : device.leased().getOutputsList()) {
+            if (output.hasSeen() && output.getPoint().equals(point)) {
+                return Protos.value(output.getSeen());
+            }
+        }
+        return null;
+    }
+}

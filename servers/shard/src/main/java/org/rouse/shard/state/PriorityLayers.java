@@ -1,0 +1,113 @@
+package org.rouse.shard.state;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Priority;
+import org.rouse.shard.proto.Holding;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * One output's priority array, played forward op by op. It says which commands may come to drive the output with no further commit:
+ * all from the top down to the first that is sure to be there and has no time.
+ */
+public final class PriorityLayers {
+    private static final Comparator<Layer> LOWEST_FIRST = Comparator.comparing(
+            layer -> layer.op.getVerb() == Verb.PUT
+                    ? null
+                    : Priority.valueOf(layer.op.getPriority().name()),
+            Comparator.nullsFirst(Comparator.<Priority>reverseOrder()));
+
+    /** The base first, then by priority, and within one the oldest first. */
+    private final List<Layer> layers = new ArrayList<>(2);
+
+    private record Layer(Op op, boolean isSure) {
+        boolean covers() {
+            return isSure && op.getLastsMs() == 0;
+        }
+    }
+
+    private PriorityLayers() {}
+
+    /** The holds may be on any of the device's points. */
+    public static PriorityLayers of(Tuple base, List<Holding> holds) {
+        PriorityLayers array = new PriorityLayers();
+        TupleData tuple = Protos.data(base);
+        array.play(Op.newBuilder()
+                .setVerb(Verb.PUT)
+                .setEntry(EntryData.newBuilder().setTuple(tuple))
+                .build());
+        for (Holding hold : holds) {
+            if (ActuatorHolds.point(hold).equals(tuple.getFields(0).getText())) {
+                array.add(hold.getOp(), true);
+            }
+        }
+        return array;
+    }
+
+    public static Value value(Op command) {
+        return Protos.value(command.getEntry().getTuple().getFields(1));
+    }
+
+    /** Takes an op that is sure to be applied, and says whether it has ended a hold that could not end by itself. */
+    public boolean play(Op op) {
+        boolean uncovers = layers.stream()
+                .anyMatch(layer -> layer.op.getVerb() == Verb.HOLD && layer.covers() && ends(op, layer.op));
+        layers.removeIf(layer -> ends(op, layer.op));
+        add(op, true);
+        return uncovers;
+    }
+
+    /** A copy in which each of these ops may or may not have been applied. */
+    public PriorityLayers perhapsAfter(List<Op> ops) {
+        PriorityLayers array = new PriorityLayers();
+        array.layers.addAll(layers);
+        for (Op op : ops) {
+            boolean coversInItsTurn = op.getVerb() == Verb.HOLD && op.getLastsMs() == 0;
+            array.layers.replaceAll(
+                    layer -> !coversInItsTurn && ends(op, layer.op) ? new Layer(layer.op, false) : layer);
+            array.add(op, false);
+        }
+        return array;
+    }
+
+    /** The highest first. */
+    public List<Op> reachable() {
+        List<Op> commands = new ArrayList<>(2);
+        for (int index = layers.size() - 1; index >= 0; index--) {
+            commands.add(layers.get(index).op);
+            if (layers.get(index).covers()) {
+                break;
+            }
+        }
+        return commands;
+    }
+
+    /** A {@code safety} put after {@code then} is given that priority, since it has no releases yet for the holds that it will end. */
+    public static Op asPlayed(Op op, Urgency urgency) {
+        return urgency == Urgency.SAFETY && op.getVerb() == Verb.PUT && op.getStage() > 0
+                ? op.toBuilder().setPriority(urgency).build()
+                : op;
+    }
+
+    public static boolean ends(Op op, Op earlier) {
+        return op.getVerb() == Verb.PUT
+                ? earlier.getVerb() == Verb.PUT
+                        || (op.getPriority() == Urgency.SAFETY && earlier.getPriority() != Urgency.SAFETY)
+                : Ops.replaces(op, earlier);
+    }
+
+    private void add(Op op, boolean isSure) {
+        if (op.getVerb() != Verb.RELEASE) {
+            layers.add(new Layer(op, isSure));
+            layers.sort(LOWEST_FIRST);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.InterlockSpec;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.record.FaultLine;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.shard.state.InterlockIndex;
+import org.rouse.site.SiteLoader;
+
+/** Interlocks through edits of the site, and through restores. */
+class InterlockEditsTest {
+    private static final String POINTS =
+            "b1/fan,speed,actuator,number,,0,\nb1/lamp,on,actuator,number,,0,\nb1/door,shut,actuator,number,,0,\n";
+    private static final String NEVER = "never dark; b1/fan (\"speed\", > 0); b1/lamp (\"on\", 0); end\n";
+    private static final String RUN = "put b1/fan (\"speed\", 80)";
+    private static final String STOP = "put b1/fan (\"speed\", 0)";
+    private static final String LIGHT = "put b1/lamp (\"on\", 1)";
+    private static final String DARKEN = "put b1/lamp (\"on\", 0)";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void anInterlockThatIsBrokenWhenItIsAppliedMovesNothingAndRaisesItsAlarm() {
+        EditedCampus site = new EditedCampus(POINTS, "");
+        site.commit(RUN);
+        site.apply(POINTS, NEVER, Map.of());
+        site.pass(3);
+        assertThat(site.alarms("b1", "interlock")).extracting(Alarm::getSubject).containsExactly("dark");
+        assertThat(site.moves("b1/fan")).hasSize(1);
+
+        site.commit(LIGHT);
+        site.pass(3);
+        assertThat(site.alarms("b1", "interlock")).isEmpty();
+    }
+
+    @Test
+    void aPartThatWasPendingBeforeTheInterlockCounts() {
+        EditedCampus site = new EditedCampus(POINTS, "");
+        site.commit(LIGHT + "; " + RUN);
+        site.pass(3);
+        site.commitBehindTheBackOf("b1/fan", Action.JAM, "b1/door", "stop", STOP + "; put b1/door (\"shut\", 1)");
+        site.apply(POINTS, NEVER, Map.of());
+
+        assertThat(detail(site, DARKEN)).contains("b1/fan may stand anywhere, since it has yet to apply a commit");
+    }
+
+    @Test
+    void anInterlockFollowsARenameAndIsRemovedOnlyWithConsent() {
+        EditedCampus site = new EditedCampus(POINTS, NEVER);
+        site.commit(LIGHT + "; then; " + RUN);
+        site.pass(3);
+        String points = POINTS.replace("fan", "blower");
+        Map<String, String> units = Map.of("b1/blower", "b1/fan");
+        site.apply(points, NEVER.replace("fan", "blower").replace("dark", "unlit"), units);
+        site.pass(3);
+
+        assertThat(detail(site, DARKEN)).contains("the interlock unlit", "b1/blower stands at");
+        assertThatThrownBy(() -> site.apply(points, "", units)).hasMessageContaining("--disarm unlit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreMovesTheSafeOutputFirstHoweverLongThatTakes(boolean isNewCluster) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
+        shop.commit(LIGHT + "; then; " + RUN);
+        byte[] backup = shop.backUp();
+        shop.commit(STOP + "; then; " + DARKEN);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.JAM, true);
+        if (isNewCluster) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        shop.resume();
+        assertThat(shop.alarms("b1")).contains("waiting");
+        shop.pass(30);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.JAM, false);
+        shop.pass(90);
+
+        assertThat(shop.moves()).endsWith("b1/lamp 0", "b1/lamp 1", "b1/fan 80");
+        assertThat(shop.submit(DARKEN).getAnswer().getDecision().getDetail()).contains("the interlock dark");
+    }
+
+    @Test
+    void aFanCanBeStoppedAfterAPauseThoughItsLampIsDead() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
+        shop.commit(LIGHT + "; then; " + RUN);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.KILL, true);
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        shop.resume();
+        shop.commit(STOP);
+
+        assertThat(shop.moves()).endsWith("b1/fan 0");
+    }
+
+    @Test
+    void devicesThatWouldWaitForEachOtherAfterARestoreJoinWithAnAlarm() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(
+                "bag b1/purges", NEVER + "never idle; b1/fan (\"speed\", 0); b1/lamp (\"on\", 2); end\nbag b1/purges"));
+        shop.restore(shop.backUp());
+        shop.resume();
+        shop.commit(LIGHT + "; then; " + RUN);
+
+        assertThat(shop.alarms("b1")).containsOnlyOnce("unguarded");
+    }
+
+    @Test
+    void aPlanWithAnInterlockIsKeptFromAClusterOfVersion3() {
+        InterlockSpec spec = InterlockIndex.spec(SiteLoader.load(EditedCampus.files(POINTS, NEVER, Map.of()))
+                .interlocks()
+                .get(0));
+
+        assertThat(Release.CURRENT.isReadableAt(
+                        3, BuildingPlan.newBuilder().addInterlocks(spec).build()))
+                .isFalse();
+    }
+
+    private static String detail(EditedCampus site, String lines) {
+        return site.submit("b1", Urgency.NORMAL, lines).getDecision().getDetail();
+    }
+}
