@@ -1,5 +1,6 @@
 package org.rouse.platform;
 
+import java.util.Set;
 import java.time.Instant;
 import java.util.Map;
 
@@ -33,6 +34,9 @@ public interface Transport {
     default boolean isSilent(String node) {
         return false;
     }
+
+    /** From now on {@link #isSilent} and {@link #delays} need know only these coordinators. Measuring a link keeps it busy. */
+    default void measureOnly(Set<String> nodes) {}
 
     /** Measured only between coordinators. */
     default Delays delays(String node) {

@@ -99,6 +99,10 @@ final class Group {
     }
 
     void call(Question question, long limitUs, Consumer<Result> answer) {
+        String known = leader();
+        if (known == null || node.peers.heartbeat(known) == null) {
+            node.peers.visit(placement.getHoldersList());
+        }
         loop.execute(() -> {
             String apart = node.peers.whyApart();
             if (apart.isEmpty()) {

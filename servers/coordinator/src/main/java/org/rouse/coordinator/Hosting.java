@@ -463,6 +463,12 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     @Override
+    public @Nullable String catalogLeader() {
+        Group catalog = group(Directories.CATALOG);
+        return catalog == null ? null : catalog.leader();
+    }
+
+    @Override
     public long leaderTerm(String building) {
         Group group = group(building);
         return group == null ? 0 : group.leaderTerm();

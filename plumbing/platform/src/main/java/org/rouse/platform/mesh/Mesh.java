@@ -1,5 +1,7 @@
 package org.rouse.platform.mesh;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ import org.rouse.platform.Transport;
  * coordinator outside the cluster.
  */
 public final class Mesh implements Transport {
-    /** Coordinators hear from each other at least this often. */
+    /** Coordinators that share work hear from each other at least this often. */
     static final long BEAT_US = 50_000;
 
     private static final String MAILBOX = "mesh";
@@ -50,6 +52,7 @@ public final class Mesh implements Transport {
     private final Map<String, MeshRoute> links = new ConcurrentHashMap<>();
     private final Map<String, MeshRoute> coordinators = new ConcurrentSkipListMap<>();
     private final Gauges gauges = new Gauges();
+    private volatile Predicate<String> isMeasured = node -> true;
     private int relayTurn;
 
     private Mesh(Transport wire, Loop loop, int life) {
@@ -123,7 +126,12 @@ public final class Mesh implements Transport {
     @Override
     public boolean isSilent(String node) {
         MeshRoute link = links.get(node);
-        return link != null && gauges.isSilent(link, loop.nowUs());
+        return link != null && isMeasured.test(node) && gauges.isSilent(link, loop.nowUs());
+    }
+
+    @Override
+    public void measureOnly(Set<String> nodes) {
+        isMeasured = Set.copyOf(nodes)::contains;
     }
 
     @Override
@@ -197,8 +205,10 @@ public final class Mesh implements Transport {
             }
         }
         if (coordinator) {
-            known.forEach(link -> beat(link, nowUs));
-            gauges.read(known, nowUs);
+            List<MeshRoute> measured = new ArrayList<>(known);
+            measured.removeIf(link -> !isMeasured.test(link.node));
+            measured.forEach(link -> beat(link, nowUs));
+            gauges.read(measured, nowUs);
         }
         for (MeshRoute link : known) {
             if (!link.wasUsedSince(nowUs - IN_USE_US)) {

@@ -25,7 +25,7 @@ public final class Directories {
     public static final String CATALOG = "(catalog)";
 
     static final int MOST_TOKENS = 1000;
-    static final int MOST_COORDINATORS = 100;
+    static final int MOST_COORDINATORS = 1_000;
     private static final Pattern COORDINATOR = Pattern.compile("coordinator-[1-9][0-9]{0,3}");
     private static final Pattern TOKEN_NAME = Pattern.compile("[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._@-]{0,63}");
     private static final String ADMIN = "ADMIN";

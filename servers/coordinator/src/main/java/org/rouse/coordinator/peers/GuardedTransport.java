@@ -1,5 +1,6 @@
 package org.rouse.coordinator.peers;
 
+import java.util.Set;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -140,6 +141,11 @@ public final class GuardedTransport implements Transport {
     @Override
     public boolean isGone(String node) {
         return transport.isGone(node);
+    }
+
+    @Override
+    public void measureOnly(Set<String> nodes) {
+        transport.measureOnly(nodes);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.peers;
 
+import org.rouse.coordinator.proto.HubNews;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -25,8 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Heartbeats between all coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
+ * Heartbeats between coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
  * directory fetches it from the sender, so none of this needs the catalog. It runs on a loop that has no other work, so that a node that is far behind can still say so.
+ *
+ * <p>A node sends them to its {@link Partners} and to the catalog's leader, whose {@link HeartbeatHub} tells it of the rest. Without that, it
+ * <b>visits</b> the nodes that it needs: for a while it sends them heartbeats, and asks for theirs.
  */
 public final class NodeHeartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHeartbeats.class);
@@ -35,6 +40,10 @@ public final class NodeHeartbeats {
     private static final long LISTEN_US = BEAT_US + 100_000;
     private static final long OUT_OF_TOUCH_US = 5_000_000;
     private static final long COMPLAIN_US = 30_000_000;
+    private static final long VISIT_US = 5_000_000;
+
+    /** A node with an old or empty disk may know none of those that are up, so the hub calls those that it misses, in turn. */
+    private static final int MISSED_CALLED_A_BEAT = 8;
 
     private final Loop loop;
     private final Node node;
@@ -46,6 +55,14 @@ public final class NodeHeartbeats {
     private final String self;
     private final GuardedTransport transport;
     private final LeadingFitness fitness;
+    private final HeartbeatHub hub;
+    private final Hearsay hearsay = new Hearsay();
+    private final Map<String, Long> visitsEndUs = new TreeMap<>();
+    private @Nullable Directory followed;
+    private Set<String> partners = Set.of();
+    private long buildingsHash;
+    private long askedAsHubUs = Long.MIN_VALUE / 2;
+    private int missedTurn;
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
     private boolean diskHung;
@@ -85,6 +102,9 @@ public final class NodeHeartbeats {
 
         void force(String group);
 
+        @Nullable
+        String catalogLeader();
+
         void heardLead(String from, Lead lead);
 
         void offered(Directory directory);
@@ -97,6 +117,7 @@ public final class NodeHeartbeats {
         fitness = new LeadingFitness(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
+        hub = new HeartbeatHub(self, loop.wallUs() ^ ((long) self.hashCode() << Integer.SIZE));
         post = new Post<>(transport, GuardedTransport.GOSSIP, Gossip.parser());
         transport.welcome(this::isWelcome);
     }
@@ -127,7 +148,23 @@ public final class NodeHeartbeats {
 
     /** The node's last heartbeat, or null if it is down. Any thread may ask. */
     public @Nullable Heartbeat heartbeat(String peer) {
-        return fresh(peer, heard.get(peer));
+        Heartbeat own = fresh(peer, heard.get(peer));
+        return own != null ? own : hearsay.of(peer, loop.nowUs());
+    }
+
+    /** Keeps in touch with these nodes for a while, if they are no partners. Any thread may call it. */
+    public void visit(List<String> nodes) {
+        loop.execute(() -> {
+            if (beginVisits(nodes)) {
+                announce();
+            }
+        });
+    }
+
+    private boolean beginVisits(List<String> nodes) {
+        int before = visitsEndUs.size();
+        nodes.stream().filter(peer -> !partners.contains(peer)).forEach(peer -> visitsEndUs.put(peer, loop.nowUs() + VISIT_US));
+        return visitsEndUs.size() > before;
     }
 
     /** The newest cluster version that the node's release knows, or zero if it is down. Any thread may ask. */
@@ -231,13 +268,11 @@ public final class NodeHeartbeats {
     private void beat() {
         beatQueued = false;
         Directory directory = node.directory();
-        Map<String, Heartbeat> others = new HashMap<>();
-        for (String peer : heard.keySet()) {
-            Heartbeat theirs = heartbeat(peer);
-            if (theirs != null && !peer.equals(self)) {
-                others.put(peer, theirs);
-            }
-        }
+        follow(directory);
+        Map<String, Heartbeat> up = new TreeMap<>();
+        heard.forEach((peer, last) -> up.compute(peer, (any, none) -> fresh(peer, last)));
+        Map<String, Heartbeat> others = new HashMap<>(up);
+        others.keySet().removeIf(peer -> peer.equals(self) || !partners.contains(peer));
         PeerSurvey census = census();
         judgeLineage(census);
         Heartbeat.Builder own = Heartbeat.newBuilder().addAllLeads(node.leads());
@@ -246,7 +281,7 @@ public final class NodeHeartbeats {
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
-                        .setBuildings(hashOfBuildings(directory))
+                        .setBuildings(buildingsHash)
                         .setStopping(node.isStopping())
                         .setApiUrl(apiUrl)
                         .setRelease(node.release().name())
@@ -260,8 +295,13 @@ public final class NodeHeartbeats {
                         .addAllCopying(node.copying())
                         .addAllHung(node.hung()))
                 .build();
-        for (Seat seat : directory.getCoordinatorsList()) {
-            post.send(seat.getNode(), beat);
+        partners.forEach(peer -> post.send(peer, beat));
+        up.put(self, beat.getHeartbeat());
+        if (partners.size() < directory.getCoordinatorsCount()) {
+            reachBeyondPartners(directory, beat, up.keySet());
+        }
+        if (loop.nowUs() - askedAsHubUs < VISIT_US) {
+            hub.follow(up);
         }
         // Empty nodes that have yet to be added might otherwise found a cluster of their own.
         census.others().forEach((peer, theirs) -> {
@@ -269,6 +309,62 @@ public final class NodeHeartbeats {
                 post.send(peer, beat);
             }
         });
+    }
+
+    private void follow(Directory directory) {
+        if (followed == null || followed.getVersion() != directory.getVersion()) {
+            followed = directory;
+            partners = Partners.of(directory, self);
+            buildingsHash = hashOfBuildings(directory);
+            transport.measureOnly(partners);
+        }
+    }
+
+    private void reachBeyondPartners(Directory directory, Gossip beat, Set<String> up) {
+        String leader = node.catalogLeader();
+        if (self.equals(leader)) {
+            askedAsHubUs = loop.nowUs();
+            List<String> missed = directory.getCoordinatorsList().stream()
+                    .map(Seat::getNode)
+                    .filter(peer -> !up.contains(peer) && !partners.contains(peer))
+                    .toList();
+            for (int called = 0; called < Math.min(missed.size(), MISSED_CALLED_A_BEAT); called++) {
+                post.send(missed.get(Math.floorMod(missedTurn++, missed.size())), beat);
+            }
+        } else if (leader != null) {
+            post.send(leader, beat.toBuilder().setNewsAfter(hearsay.cursor()).build());
+        }
+        if (hearsay.ageUs(loop.nowUs()) > LISTEN_US || beat.getHeartbeat().getLeaderlessCount() > 0) {
+            beginVisits(directory.getCatalog().getHoldersList());
+        }
+        visitsEndUs.values().removeIf(endUs -> endUs <= loop.nowUs());
+        Gossip question = beat.toBuilder().setWantsAnswer(true).build();
+        visitsEndUs.keySet().forEach(peer -> post.send(peer, question));
+    }
+
+    private void answer(String from, Gossip gossip) {
+        Heartbeat own = fresh(self, heard.get(self));
+        if (gossip.hasNewsAfter() && heard.containsKey(from)) {
+            askedAsHubUs = loop.nowUs();
+            post.send(from, Gossip.newBuilder().setNews(hub.after(gossip.getNewsAfter())).build());
+        } else if (own != null
+                && !partners.contains(from)
+                && transport.isMember(from)
+                && (gossip.getWantsAnswer() || gossip.getHeartbeat().getDirectoryVersion() < own.getDirectoryVersion())) {
+            post.send(from, Gossip.newBuilder().setHeartbeat(own).build());
+        }
+    }
+
+    private void heardNews(String from, HubNews news) {
+        hearsay.take(news, loop.nowUs());
+        Heartbeat hubs = hearsay.of(from, loop.nowUs());
+        if (hubs != null && hubs.getDirectoryVersion() > 0 && !partners.contains(from)) {
+            heardBeat(from, hubs);
+        }
+        // All of them, or a deposed leader whose heartbeat changes would pass for newer than a successor whose does not.
+        if (news.getItemsCount() > 0) {
+            hearsay.forEach(loop.nowUs(), (peer, beat) -> beat.getLeadsList().forEach(lead -> node.heardLead(peer, lead)));
+        }
     }
 
     private void describeDisk(Heartbeat.Builder own) {
@@ -328,7 +424,9 @@ public final class NodeHeartbeats {
     private void received(String from, Gossip gossip) {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
-
+            answer(from, gossip);
+        } else if (gossip.hasNews() && from.equals(node.catalogLeader())) {
+            heardNews(from, gossip.getNews());
         } else if (gossip.hasSendDirectory() && transport.isMember(from) && gossip.getChecksCluster()) {
             // A release before 0.3.0 would store the directory of any cluster, and pass for its member ever after.
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
