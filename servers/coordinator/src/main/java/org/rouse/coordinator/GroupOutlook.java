@@ -64,6 +64,11 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
     }
 
     @Override
+    public String preferredLeader() {
+        return group.placement().getWanted(0);
+    }
+
+    @Override
     public boolean isFoundedForGood(List<String> founders) {
         Placement placement = group.placement();
         return placement.getFounded() && Set.copyOf(placement.getFoundersList()).equals(Set.copyOf(founders));

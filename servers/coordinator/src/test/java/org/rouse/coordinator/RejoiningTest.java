@@ -24,6 +24,19 @@ class RejoiningTest {
                 .isTrue();
     }
 
+    @Test
+    void leadersStartSpreadWhicheverNodeStartsLast() {
+        TestOperator site = new TestOperator(3, 3, 12);
+        site.waitS(20);
+        site.kill(1, 2, 3);
+        site.start(1, 2);
+        site.waitS(3);
+        site.start(3);
+        site.waitS(2);
+
+        assertThat(site.cluster.status(1).coordinators()).extracting(ClusterStatus.Node::leads).containsExactly(4, 4, 4);
+    }
+
     private static boolean hasRejoinedAfter(double seconds, long syncUs) {
         TestOperator site = new TestOperator(3, 3, BUILDINGS);
         site.restartWithSmallSizes(1, 2, 3);

@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.coordinator.TestCluster.SECOND_US;
 
@@ -59,6 +60,17 @@ class SharedStarvationTest {
 
         starve(cluster, slow, LAG_US);
         cluster.runUntil(() -> leader(cluster) != slow, 2);
+    }
+
+    @Test
+    void aLeaderThatIsBehindJustAfterARestartKeepsItsBuildingUnlessThatLasts() {
+        TestCluster cluster = started(3);
+        List.of(1, 2, 3).forEach(cluster::kill);
+        List.of(1, 2, 3).forEach(cluster::start);
+        cluster.clock.advance(2 * SECOND_US);
+
+        assertThat(starveWhoeverLeads(cluster, 3, 15)).isZero();
+        assertThat(starveWhoeverLeads(cluster, 3, 6)).isPositive();
     }
 
     private static int starveWhoeverLeads(TestCluster cluster, int nodes, int seconds) {

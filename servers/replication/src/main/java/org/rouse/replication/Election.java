@@ -69,6 +69,7 @@ final class Election {
     private long quorateSinceUs;
     private int lastLedTerm;
     private boolean gaveWay;
+    private boolean deferred;
 
     private record Grant(long boot, boolean rejoined) {}
 
@@ -164,6 +165,8 @@ final class Election {
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(patience.silenceUs());
+        } else if (granted && !boot.hasRejoined() && !gaveWay && seat.self().equals(seat.outlook().preferredLeader())) {
+            dueUs = raft.isCandidate() || raft.term() > lastLedTerm ? dueUs : seat.nowUs();
         } else if (granted && ask == null && !gaveWay) {
             // Only once, or a member that cannot hear the answers would keep all others from standing.
             gaveWay = true;
@@ -320,9 +323,19 @@ final class Election {
             leaderIsAlive();
             raft.lead();
             winner.won(recovering);
+        } else if (recovering && defers()) {
+            deferred = true;
+            ask = null;
+            waitFor(patience.candidacyUs());
         } else if (!recovering || grants.keySet().containsAll(raft.voters()) || graceIsOver()) {
             stand(false);
         }
+    }
+
+    /** After a start of all, the quickest node would win every group. So each member leaves its first chance to the preferred one. */
+    private boolean defers() {
+        String preferred = seat.outlook().preferredLeader();
+        return !deferred && !preferred.equals(seat.self()) && grants.containsKey(preferred);
     }
 
     private boolean graceIsOver() {

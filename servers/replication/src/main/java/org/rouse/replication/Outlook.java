@@ -25,6 +25,11 @@ public interface Outlook {
     /** {@code forced} says that an operator has made it the only voter. */
     String againstLeadingAlone(boolean forced);
 
+    /** The member that would be handed the lead anyway, or empty. */
+    default String preferredLeader() {
+        return "";
+    }
+
     /** Whether it is settled that these members founded the group, so that no others ever will. */
     default boolean isFoundedForGood(List<String> founders) {
         return false;

@@ -8,19 +8,26 @@ import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 
-/** Keeps the newest list of this gateway's cells and their shards, by asking the coordinators in turn. */
+/**
+ * Keeps the newest list of this gateway's cells and their shards, by asking those shards' members in turn. While nobody answers it asks more
+ * widely, since behind a line that is down only a few of all the coordinators can be reached.
+ */
 public final class Directory {
     public static final String MAILBOX = "directory";
 
     private static final long FIRST_ASK_EVERY_US = 200_000;
     private static final long ASK_EVERY_US = 2_000_000;
+    private static final int WIDENS_AFTER_ASKS = 5;
+    private static final int MOST_ASKED_AT_ONCE = 32;
 
     private final Loop loop;
     private final Transport transport;
     private final Consumer<GatewayDirectory> changed;
     private List<String> coordinators;
     private GatewayDirectory current = GatewayDirectory.getDefaultInstance();
+    private List<String> members = List.of();
     private int turn;
+    private int unanswered;
 
     public Directory(
             Loop loop,
@@ -44,14 +51,19 @@ public final class Directory {
 
     /** Asks now, and from then on by itself. */
     public void keepAsking() {
-        turn = (turn + 1) % coordinators.size();
+        boolean widens = unanswered++ >= WIDENS_AFTER_ASKS;
+        List<String> asked = widens || members.isEmpty() ? coordinators : members;
+        int count = widens && current.getVersion() == 0 ? Math.min(asked.size(), MOST_ASKED_AT_ONCE) : 1;
         AskDirectory ask =
                 AskDirectory.newBuilder().setVersion(current.getVersion()).build();
-        transport.send(coordinators.get(turn), MAILBOX, ask.toByteArray());
+        for (int sent = 0; sent < count; sent++) {
+            transport.send(asked.get(Math.floorMod(++turn, asked.size())), MAILBOX, ask.toByteArray());
+        }
         loop.after(current.getCellsCount() == 0 ? FIRST_ASK_EVERY_US : ASK_EVERY_US, this::keepAsking);
     }
 
     public void receive(GatewayDirectory directory) {
+        unanswered = 0;
         if (directory.getVersion() <= current.getVersion()) {
             return;
         }
@@ -60,6 +72,10 @@ public final class Directory {
         if (directory.getCoordinatorsCount() > 0) {
             coordinators = directory.getCoordinatorsList();
         }
+        members = directory.getShardsList().stream()
+                .flatMap(shard -> shard.getMembersList().stream())
+                .distinct()
+                .toList();
         changed.accept(directory);
     }
 

@@ -40,11 +40,9 @@ public final class GatewayDesk {
     private void asked(String gateway, byte[] message) {
         try {
             long known = AskDirectory.parseFrom(message).getVersion();
-            // Before the first site there is nothing to tell, and silence keeps the gateway asking often.
-            if (directory.getSiteVersion() > 0 && directory.getVersion() > known) {
-                transport.send(
-                        gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
-            }
+            // An empty answer shows that the route works, which the gateway would otherwise probe.
+            boolean hasNews = directory.getSiteVersion() > 0 && directory.getVersion() > known;
+            transport.send(gateway, GuardedTransport.DIRECTORY, hasNews ? answer(gateway).toByteArray() : new byte[0]);
         } catch (InvalidProtocolBufferException e) {
             transport.dropped(gateway, GuardedTransport.DIRECTORY, "it is malformed");
         }

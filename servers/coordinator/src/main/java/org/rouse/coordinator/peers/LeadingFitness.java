@@ -35,6 +35,9 @@ final class LeadingFitness {
     /** A node that lags while it has this much of its machine is behind with its own work, as after a take-over or a start. */
     private static final double OWN_WORK_SHARE = 0.4;
 
+    /** A node that starts with data replays its logs and works off their backlog on code that is not yet compiled, as would its heir. */
+    private static final long COLD_FOR_US = 20_000_000;
+
     private static final long SHARE_OVER_US = 250_000;
     private static final int SHARES_AVERAGED = 8;
 
@@ -50,6 +53,7 @@ final class LeadingFitness {
     private volatile boolean reluctant;
     private double busy;
     private long nearUs;
+    private long warmFromUs;
     private long allStarvedUs = Long.MIN_VALUE / 2;
     private long measuredUs;
     private long measuredMachineUs;
@@ -77,7 +81,8 @@ final class LeadingFitness {
                 .toList();
     }
 
-    void start(long nowUs) {
+    void start(long nowUs, boolean hasData) {
+        warmFromUs = nowUs + (hasData ? COLD_FOR_US : 0);
         handovers.start(nowUs);
         nearUs = nowUs;
         measuredUs = nowUs;
@@ -102,7 +107,7 @@ final class LeadingFitness {
             allStarvedUs = nowUs;
         }
         boolean far = isFar(tripUs, processor, others, nowUs);
-        boolean starved = !hadOwnWork(nowUs) && processor == Processor.STARVED;
+        boolean starved = !hadOwnWork(nowUs) && processor == Processor.STARVED && nowUs >= warmFromUs;
         handovers.note(own.getLeadsCount(), starved ? starvedWaitUs() : 0, nowUs);
         boolean resting = isResting(starved, others.values(), nowUs);
         own.setRoundTripUs(tripUs)

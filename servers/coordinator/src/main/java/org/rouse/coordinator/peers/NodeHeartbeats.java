@@ -127,7 +127,7 @@ public final class NodeHeartbeats {
         loop.execute(() -> {
             post.listen(loop, this::received);
             listenedUs = loop.nowUs() + LISTEN_US;
-            fitness.start(loop.nowUs());
+            fitness.start(loop.nowUs(), node.directory().getVersion() > 0);
             tick();
         });
     }
