@@ -1,6 +1,6 @@
 # On a busy machine a coordinator can take over 5 s to rejoin
 
-**Open.** It misses P107.
+**Mended for a busy disk.** A busy processor still sets a pace that no bound can promise.
 
 **Found by.** The independent check.
 
@@ -12,6 +12,9 @@ A third had not rejoined after 6.2 s, in a run from 0.2.0 on two cores. Its log 
 A search for a wait in the protocol found none: on the virtual clock, where work is free, an empty node takes fourteen snapshots and rejoins within 1.5 s. What is left is work: loading, or fetching and saving, each building's
 state and applying its log, on a cold JVM. That was not profiled.
 
-**Why it stays.** A member may count only once it holds all that it may have promised before, so the time grows with the data and falls with the machine's speed. No fixed bound holds on every machine. Less work would make a miss rarer; that was not tried.
+**The fix.** Each snapshot takes a sync, and all went through one lane of the disk, behind the history's files. Those that a leader sends now have four lanes of their own.
+A node's own snapshots stay in the one lane, since the history must be on disk before the entries that it came from are dropped.
 
-**Tests.** `RejoiningTest`. Its expected failure has a busy disk in place of a busy processor, which the virtual clock cannot count.
+**What stays.** A member may count only once it holds all that it may have promised before, so the time grows with the data and falls with the machine's speed. No fixed bound holds on every machine.
+
+**Tests.** `RejoiningTest`. It has a busy disk in place of a busy processor, which the virtual clock cannot count.

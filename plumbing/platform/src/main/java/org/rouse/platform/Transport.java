@@ -1,8 +1,8 @@
 package org.rouse.platform;
 
-import java.util.Set;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Carries messages between named mailboxes on named nodes, this node included.

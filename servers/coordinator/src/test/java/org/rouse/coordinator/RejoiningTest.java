@@ -3,7 +3,6 @@ package org.rouse.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** A coordinator comes back empty, and needs a snapshot of each of fourteen buildings. */
@@ -15,10 +14,8 @@ class RejoiningTest {
         assertThat(hasRejoinedAfter(1.5, SimulatedDisk.USUAL_SYNC_US)).isTrue();
     }
 
-    /** The virtual clock counts no processor time, so a busy disk stands for a busy machine. */
     @Test
-    @KnownBug(name = "rejoin-by-snapshots-is-slow", failsWith = "rejoined on a busy machine")
-    void itRejoinsInFiveSecondsOnABusyMachine() {
+    void itRejoinsInFiveSecondsOnABusyDisk() {
         assertThat(hasRejoinedAfter(5, 400_000))
                 .as("rejoined on a busy machine")
                 .isTrue();
@@ -34,7 +31,9 @@ class RejoiningTest {
         site.start(3);
         site.waitS(2);
 
-        assertThat(site.cluster.status(1).coordinators()).extracting(ClusterStatus.Node::leads).containsExactly(4, 4, 4);
+        assertThat(site.cluster.status(1).coordinators())
+                .extracting(ClusterStatus.Node::leads)
+                .containsExactly(4, 4, 4);
     }
 
     private static boolean hasRejoinedAfter(double seconds, long syncUs) {

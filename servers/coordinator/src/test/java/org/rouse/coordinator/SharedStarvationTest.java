@@ -1,9 +1,9 @@
 package org.rouse.coordinator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.coordinator.TestCluster.SECOND_US;
 
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

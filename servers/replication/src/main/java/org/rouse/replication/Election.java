@@ -165,7 +165,7 @@ final class Election {
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(patience.silenceUs());
-        } else if (granted && !boot.hasRejoined() && !gaveWay && seat.self().equals(seat.outlook().preferredLeader())) {
+        } else if (granted && !boot.hasRejoined() && !gaveWay && seat.self().equals(preferredLeader())) {
             dueUs = raft.isCandidate() || raft.term() > lastLedTerm ? dueUs : seat.nowUs();
         } else if (granted && ask == null && !gaveWay) {
             // Only once, or a member that cannot hear the answers would keep all others from standing.
@@ -334,8 +334,13 @@ final class Election {
 
     /** After a start of all, the quickest node would win every group. So each member leaves its first chance to the preferred one. */
     private boolean defers() {
-        String preferred = seat.outlook().preferredLeader();
+        String preferred = preferredLeader();
         return !deferred && !preferred.equals(seat.self()) && grants.containsKey(preferred);
+    }
+
+    /** At a founding, the first founder has a head start instead. */
+    private String preferredLeader() {
+        return raft.lastIndex() == 0 ? "" : seat.outlook().preferredLeader();
     }
 
     private boolean graceIsOver() {

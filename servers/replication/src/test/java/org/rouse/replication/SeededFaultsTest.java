@@ -29,8 +29,8 @@ class SeededFaultsTest {
 
     @Test
     void oneSeedGivesOneRun() {
-        SimulatedGroup once = new Run(7).play();
-        SimulatedGroup again = new Run(7).play();
+        SimulatedGroup once = new Run(7, false).play();
+        SimulatedGroup again = new Run(7, false).play();
         assertThat(again.messages).isEqualTo(once.messages);
         assertThat(again.history().digest()).isEqualTo(once.history().digest());
         assertThat(again.history().leaders).isEqualTo(once.history().leaders);
@@ -38,7 +38,8 @@ class SeededFaultsTest {
 
     private static String failureOf(long seed) {
         try {
-            new Run(seed).play();
+            new Run(seed, false).play();
+            new Run(seed, true).play();
             return "";
         } catch (AssertionError | RuntimeException failure) {
             return "seed " + seed + ": " + failure;
@@ -50,9 +51,11 @@ class SeededFaultsTest {
         private final SimulatedGroup cluster;
         private final SplittableRandom random;
         private final boolean changesMembers;
+        private final boolean isIdle;
         private List<String> wanted;
 
-        Run(long seed) {
+        Run(long seed, boolean isIdle) {
+            this.isIdle = isIdle;
             cluster = new SimulatedGroup(seed % 2 == 0 ? 3 : 5, seed, SimulatedGroup.SMALL);
             random = cluster.random;
             cluster.histories.put("b02", new AppliedHistory());
@@ -109,7 +112,11 @@ class SeededFaultsTest {
                     case 17 -> cluster.hosts.forEach(Host::resume);
                     default -> cluster.hosts.forEach(Host::start);
                 }
-                load(random.nextLong(2 * meanGapUs));
+                if (isIdle && random.nextInt(4) > 0) {
+                    cluster.run(random.nextLong(4 * meanGapUs));
+                } else {
+                    load(random.nextLong(2 * meanGapUs));
+                }
             }
         }
 
@@ -143,6 +150,17 @@ class SeededFaultsTest {
                 host.start();
             }
             supervise();
+            if (isIdle) {
+                cluster.await("a leader, with nothing proposed", 30_000 * MS, () -> {
+                    supervise();
+                    return cluster.findLeader()
+                            .filter(leader -> leader.member()
+                                    .status()
+                                    .ready()
+                                    .containsAll(leader.member().members()))
+                            .isPresent();
+                });
+            }
             cluster.await("the wanted members", 30_000 * MS, () -> {
                 load(5 * MS);
                 supervise();

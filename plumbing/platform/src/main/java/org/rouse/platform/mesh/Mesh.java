@@ -1,7 +1,5 @@
 package org.rouse.platform.mesh;
 
-import java.util.function.Predicate;
-import java.util.Set;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,8 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;

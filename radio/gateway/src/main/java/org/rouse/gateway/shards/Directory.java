@@ -54,8 +54,10 @@ public final class Directory {
         boolean widens = unanswered++ >= WIDENS_AFTER_ASKS;
         List<String> asked = widens || members.isEmpty() ? coordinators : members;
         int count = widens && current.getVersion() == 0 ? Math.min(asked.size(), MOST_ASKED_AT_ONCE) : 1;
-        AskDirectory ask =
-                AskDirectory.newBuilder().setVersion(current.getVersion()).build();
+        AskDirectory ask = AskDirectory.newBuilder()
+                .setVersion(current.getVersion())
+                .setWantsAnswer(true)
+                .build();
         for (int sent = 0; sent < count; sent++) {
             transport.send(asked.get(Math.floorMod(++turn, asked.size())), MAILBOX, ask.toByteArray());
         }

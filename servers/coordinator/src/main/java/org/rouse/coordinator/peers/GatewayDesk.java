@@ -39,10 +39,13 @@ public final class GatewayDesk {
 
     private void asked(String gateway, byte[] message) {
         try {
-            long known = AskDirectory.parseFrom(message).getVersion();
-            // An empty answer shows that the route works, which the gateway would otherwise probe.
-            boolean hasNews = directory.getSiteVersion() > 0 && directory.getVersion() > known;
-            transport.send(gateway, GuardedTransport.DIRECTORY, hasNews ? answer(gateway).toByteArray() : new byte[0]);
+            AskDirectory ask = AskDirectory.parseFrom(message);
+            if (directory.getSiteVersion() > 0 && directory.getVersion() > ask.getVersion()) {
+                transport.send(
+                        gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
+            } else if (ask.getWantsAnswer()) {
+                transport.send(gateway, GuardedTransport.DIRECTORY, new byte[0]);
+            }
         } catch (InvalidProtocolBufferException e) {
             transport.dropped(gateway, GuardedTransport.DIRECTORY, "it is malformed");
         }

@@ -1,8 +1,8 @@
 package org.rouse.coordinator.peers;
 
-import java.util.Set;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;

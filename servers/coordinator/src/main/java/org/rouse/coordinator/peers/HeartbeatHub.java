@@ -42,7 +42,8 @@ final class HeartbeatHub {
     HubNews after(HubCursor known) {
         return HubNews.newBuilder()
                 .setCursor(HubCursor.newBuilder().setLife(life).setSerial(serial))
-                .addAllItems(bySerial.tailMap(known.getLife() == life ? known.getSerial() : 0, false).values())
+                .addAllItems(bySerial.tailMap(known.getLife() == life ? known.getSerial() : 0, false)
+                        .values())
                 .build();
     }
 

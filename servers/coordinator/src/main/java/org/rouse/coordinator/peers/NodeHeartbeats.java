@@ -1,12 +1,11 @@
 package org.rouse.coordinator.peers;
 
-import org.rouse.coordinator.proto.HubNews;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +15,7 @@ import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.HubNews;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Seat;
@@ -163,7 +163,9 @@ public final class NodeHeartbeats {
 
     private boolean beginVisits(List<String> nodes) {
         int before = visitsEndUs.size();
-        nodes.stream().filter(peer -> !partners.contains(peer)).forEach(peer -> visitsEndUs.put(peer, loop.nowUs() + VISIT_US));
+        nodes.stream()
+                .filter(peer -> !partners.contains(peer))
+                .forEach(peer -> visitsEndUs.put(peer, loop.nowUs() + VISIT_US));
         return visitsEndUs.size() > before;
     }
 
@@ -346,11 +348,16 @@ public final class NodeHeartbeats {
         Heartbeat own = fresh(self, heard.get(self));
         if (gossip.hasNewsAfter() && heard.containsKey(from)) {
             askedAsHubUs = loop.nowUs();
-            post.send(from, Gossip.newBuilder().setNews(hub.after(gossip.getNewsAfter())).build());
+            post.send(
+                    from,
+                    Gossip.newBuilder()
+                            .setNews(hub.after(gossip.getNewsAfter()))
+                            .build());
         } else if (own != null
                 && !partners.contains(from)
                 && transport.isMember(from)
-                && (gossip.getWantsAnswer() || gossip.getHeartbeat().getDirectoryVersion() < own.getDirectoryVersion())) {
+                && (gossip.getWantsAnswer()
+                        || gossip.getHeartbeat().getDirectoryVersion() < own.getDirectoryVersion())) {
             post.send(from, Gossip.newBuilder().setHeartbeat(own).build());
         }
     }
@@ -361,9 +368,11 @@ public final class NodeHeartbeats {
         if (hubs != null && hubs.getDirectoryVersion() > 0 && !partners.contains(from)) {
             heardBeat(from, hubs);
         }
-        // All of them, or a deposed leader whose heartbeat changes would pass for newer than a successor whose does not.
+        // All of them, or a deposed leader whose heartbeat changes would pass for newer than a successor whose does
+        // not.
         if (news.getItemsCount() > 0) {
-            hearsay.forEach(loop.nowUs(), (peer, beat) -> beat.getLeadsList().forEach(lead -> node.heardLead(peer, lead)));
+            hearsay.forEach(
+                    loop.nowUs(), (peer, beat) -> beat.getLeadsList().forEach(lead -> node.heardLead(peer, lead)));
         }
     }
 

@@ -23,7 +23,8 @@ final class Partners {
         if (directory.getCoordinatorsCount() > FEW && ClusterVersions.of(directory) >= SINCE_VERSION) {
             String site = Places.of(directory, node).site();
             directory.getCoordinatorsList().stream()
-                    .filter(seat -> seat.getNode().equals(node) || (!site.isEmpty() && seat.getSite().equals(site)))
+                    .filter(seat -> seat.getNode().equals(node)
+                            || (!site.isEmpty() && seat.getSite().equals(site)))
                     .forEach(seat -> partners.add(seat.getNode()));
             for (Placement group : Directories.placements(directory)) {
                 if (group.getHoldersList().contains(node)) {

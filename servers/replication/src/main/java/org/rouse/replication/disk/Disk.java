@@ -49,7 +49,17 @@ public interface Disk {
     /** Lanes do not wait for each other, so a large snapshot does not hold up the log. */
     enum Lane {
         LOG,
-        BULK
+        BULK,
+        /** For snapshots that a leader has sent. Each takes a sync, and a node that rejoins needs one for every group. */
+        INCOMING_1,
+        INCOMING_2,
+        INCOMING_3,
+        INCOMING_4;
+
+        /** One of the incoming lanes, in turn. */
+        public static Lane incoming(long turn) {
+            return List.of(INCOMING_1, INCOMING_2, INCOMING_3, INCOMING_4).get(Math.floorMod(turn, 4));
+        }
     }
 
     /** The disk is full or failing. It says nothing against what is stored. */

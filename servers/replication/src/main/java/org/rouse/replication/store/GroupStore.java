@@ -7,9 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.replication.disk.Disk;
 import org.rouse.replication.proto.Change;
 import org.rouse.replication.proto.Entry;
 import org.rouse.replication.proto.Standing;
@@ -119,7 +121,8 @@ public final class GroupStore {
         compacting = true;
         latestOwn = null;
         int replacementsBefore = replacements;
-        save(snapshot, file -> {
+        // It goes behind what the machine has written beside the log, which these entries could no longer bring back.
+        save(snapshot, number -> Disk.Lane.BULK, file -> {
             if (replacements == replacementsBefore) {
                 write(log.baseAfter(group, snapshot.index(), file).toBuilder());
             } else {
@@ -132,9 +135,13 @@ public final class GroupStore {
         });
     }
 
-    /** Writes a file, for {@link #replace} or {@link #discard}. */
+    /** Writes a file that is to replace the whole log, for {@link #replace} or {@link #discard}. */
     public void save(Snapshot snapshot, LongConsumer saved) {
-        log.files().write(snapshot, file -> loop.execute(() -> saved.accept(file)));
+        save(snapshot, Disk.Lane::incoming, saved);
+    }
+
+    private void save(Snapshot snapshot, LongFunction<Disk.Lane> laneByNumber, LongConsumer saved) {
+        log.files().write(snapshot, laneByNumber, file -> loop.execute(() -> saved.accept(file)));
     }
 
     public void discard(long file) {

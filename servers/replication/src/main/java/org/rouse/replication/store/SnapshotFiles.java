@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.proto.Piece;
 
@@ -46,11 +47,12 @@ final class SnapshotFiles {
     }
 
     /** All but the first megabyte is encoded on the disk's thread, which then hears the file's number. */
-    void write(Snapshot snapshot, LongConsumer written) {
-        writeFrom(snapshot.pieces(), lastNumber.incrementAndGet(), 0, written);
+    void write(Snapshot snapshot, LongFunction<Disk.Lane> laneByNumber, LongConsumer written) {
+        long number = lastNumber.incrementAndGet();
+        writeFrom(laneByNumber.apply(number), snapshot.pieces(), number, 0, written);
     }
 
-    private void writeFrom(List<Piece> pieces, long number, long offset, LongConsumer written) {
+    private void writeFrom(Disk.Lane lane, List<Piece> pieces, long number, long offset, LongConsumer written) {
         List<ByteBuffer> bytes = new ArrayList<>();
         int count = 0;
         long end = offset;
@@ -59,13 +61,13 @@ final class SnapshotFiles {
         }
         List<Piece> rest = pieces.subList(count, pieces.size());
         long restOffset = end;
-        disk.append(Disk.Lane.BULK, Format.SNAPSHOT.file(number), bytes, failure -> {
+        disk.append(lane, Format.SNAPSHOT.file(number), bytes, failure -> {
             if (failure != null) {
                 halt.cannotWrite(disk, failure);
             } else if (rest.isEmpty()) {
                 written.accept(number);
             } else if (!halt.isHalted()) {
-                writeFrom(rest, number, restOffset, written);
+                writeFrom(lane, rest, number, restOffset, written);
             }
         });
     }

@@ -15,8 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,8 +45,7 @@ public final class FileDisk implements Disk, Closeable {
     private final Path folder;
     private final long spacingNs;
     private final FileChannel lock;
-    private final Writer log;
-    private final Writer bulk;
+    private final Map<Lane, Writer> writers = new EnumMap<>(Lane.class);
     private long readyNs = System.nanoTime();
 
     /** Opens the folder, and makes it if need be. */
@@ -53,8 +56,11 @@ public final class FileDisk implements Disk, Closeable {
     /** The log's syncs begin at least {@code spacing} apart, which makes them fewer and later. If a thread of the
      * factory dies, a change may never finish, so the node must stop. */
     public FileDisk(Path folder, Duration spacing, ThreadFactory threads) throws IOException {
-        log = new Writer("log", LOG_ROOM_BYTES, threads);
-        bulk = new Writer("bulk", 0, threads);
+        for (Lane lane : Lane.values()) {
+            writers.put(
+                    lane,
+                    new Writer(lane.name().toLowerCase(Locale.ROOT), lane == Lane.LOG ? LOG_ROOM_BYTES : 0, threads));
+        }
         spacingNs = spacing.toNanos();
         this.folder = Files.createDirectories(folder).toAbsolutePath();
         Path parent = this.folder.getParent();
@@ -127,12 +133,21 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
         Writer writer = writer(lane);
-        writer.submit(file, () -> writer.append(file, bytes), done);
+        writer.submit(
+                file,
+                () -> {
+                    writer.append(file, bytes);
+                    // Another lane will delete the file, which frees nothing while it is open.
+                    if (lane != Lane.LOG && lane != Lane.BULK) {
+                        writer.closeFile();
+                    }
+                },
+                done);
     }
 
     @Override
     public void whenReady(Runnable task) {
-        log.execute(() -> {
+        writer(Lane.LOG).execute(() -> {
             LockSupport.parkNanos(readyNs - System.nanoTime());
             readyNs = System.nanoTime() + spacingNs;
             task.run();
@@ -148,8 +163,9 @@ public final class FileDisk implements Disk, Closeable {
     /** Finishes the changes already asked for. Later ones are dropped, as in a crash. */
     @Override
     public void close() throws IOException {
-        log.close();
-        bulk.close();
+        for (Writer writer : writers.values()) {
+            writer.close();
+        }
         lock.close();
     }
 
@@ -159,7 +175,7 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     private Writer writer(Lane lane) {
-        return lane == Lane.LOG ? log : bulk;
+        return Objects.requireNonNull(writers.get(lane));
     }
 
     private static void syncFolder(Path path) throws IOException {
