@@ -32,7 +32,7 @@ public final class GenerateCommand implements Callable<Integer> {
             index = "0",
             paramLabel = "NAME",
             description =
-                    "campus-peak, failover-peak, storm or hot-tuple; or crowded-alarm, all-at-once, power-back, outage,"
+                    "campus-peak, failover-peak, storm, hot-tuple, health-system or health-system-failover; or crowded-alarm, all-at-once, power-back, outage,"
                             + " highest-zone, daylight, read-all, fire-mode, shared-sensor, shared-fan, deep or heating-loop.")
     private String name;
 
@@ -47,6 +47,9 @@ public final class GenerateCommand implements Callable<Integer> {
 
     @Option(names = "--buildings", paramLabel = "N", description = "Else in proportion to the cells.")
     private int buildings;
+
+ @Option(names = "--sites", paramLabel = "N", description = "A health system's hospitals. Else in proportion to the cells.")
+ private int sites;
 
     @Option(
             names = "--load",
@@ -126,12 +129,11 @@ public final class GenerateCommand implements Callable<Integer> {
 
     private Scenario reference() {
         Workload workload = Workload.named(name);
-        refuse("--rooms");
+        refuse("--rooms", workload.hasSites() ? "--buildings" : "--sites");
         Recipe recipe = new Recipe(
                 workload,
                 Objects.requireNonNullElse(cells, workload.defaultCells()),
-                buildings,
-                load,
+                buildings, sites, load,
                 Objects.requireNonNullElse(seconds, workload.defaultSeconds()),
                 surge == null ? null : surge(surge),
                 fault,
@@ -142,7 +144,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     private Scenario rough(RoughWorkload workload) {
-        refuse("--buildings", "--load", "--surge", "--fault");
+        refuse("--buildings", "--sites", "--load", "--surge", "--fault");
         RoughRecipe usual = workload.usual(seed);
         RoughRecipe recipe = new RoughRecipe(
                 workload,

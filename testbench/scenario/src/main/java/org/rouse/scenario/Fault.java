@@ -1,5 +1,6 @@
 package org.rouse.scenario;
 
+import org.rouse.site.Place;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,16 @@ public record Fault(
     /** Every coordinator at once. */
     public record AllCoordinators() implements Target {}
 
-    /** One gateway, or for a jam its cell. */
+    /** The coordinators in one machine room. */
+ public record Room(Place place) implements Target {}
+
+ /** The coordinators of one site. */
+ public record WholeSite(String name) implements Target {}
+
+ /** The line of a site, or of a building that the data centres keep. */
+ public record SiteLine(String name) implements Target {}
+
+ /** One gateway, or for a jam its cell. */
     public record Gateway(String name) implements Target {}
 
     /** The devices that a name or glob matches; see {@link Scenario#devices}. */

@@ -1,5 +1,6 @@
 package org.rouse.scenario;
 
+import org.rouse.site.Place;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,8 +19,7 @@ public record Settings(
         int replicas,
         Instant start,
         Radio radio,
-        Wire wire,
-        List<Fault> faults) {
+        Wire wire, Geography geography, List<Fault> faults) {
     public static final Duration SETTLING = Duration.ofSeconds(60);
 
     /** A Monday morning. */
@@ -59,37 +59,51 @@ public record Settings(
         }
     }
 
-    /** The network between any two coordinators: a delay each way, and the share of packets that are lost. */
+    /** The network between two coordinators that have no site, and do not share a room: a delay each way, and the share of packets that are lost. */
     public record Wire(Duration delay, double loss) {
         public static final Wire PERFECT = new Wire(Duration.ZERO, 0);
     }
 
-    /** Three coordinators, the default radio and no faults. */
+    /**
+ * Where the nodes stand.
+ *
+ * @param places of the coordinators in order, or empty if none has one
+ * @param lineDelay each way, between the data centres and a site, or a gateway of a building that they keep
+ */
+ public record Geography(List<Place> places, Duration lineDelay) {
+  public static final Geography FLAT = new Geography(List.of(), Duration.ZERO);
+ }
+
+ /** Three coordinators, the default radio and no faults. */
     public static Settings of(long seed, Duration warmup, Duration duration) {
-        return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, Wire.PERFECT, List.of());
+        return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, Wire.PERFECT, Geography.FLAT, List.of());
     }
 
     public Settings withSeed(long newSeed) {
-        return new Settings(newSeed, warmup, duration, coordinators, replicas, start, radio, wire, faults);
+        return new Settings(newSeed, warmup, duration, coordinators, replicas, start, radio, wire, geography, faults);
     }
 
     public Settings withDuration(Duration newDuration) {
-        return new Settings(seed, warmup, newDuration, coordinators, replicas, start, radio, wire, faults);
+        return new Settings(seed, warmup, newDuration, coordinators, replicas, start, radio, wire, geography, faults);
     }
 
     public Settings withCluster(int newCoordinators, int newReplicas) {
-        return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, faults);
+        return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, geography, faults);
     }
 
     public Settings withRadio(Radio newRadio) {
-        return new Settings(seed, warmup, duration, coordinators, replicas, start, newRadio, wire, faults);
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, newRadio, wire, geography, faults);
     }
 
     public Settings withWire(Wire newWire) {
-        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, newWire, faults);
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, newWire, geography, faults);
     }
 
-    public Settings withFaults(List<Fault> newFaults) {
-        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, newFaults);
+    public Settings withGeography(Geography newer) {
+ int count = newer.places().isEmpty() ? coordinators : newer.places().size();
+ return new Settings(seed, warmup, duration, count, replicas, start, radio, wire, newer, faults); }
+
+ public Settings withFaults(List<Fault> newFaults) {
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, geography, newFaults);
     }
 }

@@ -1,5 +1,6 @@
 package org.rouse.scenario;
 
+import org.rouse.site.Place;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
@@ -24,7 +25,7 @@ import org.rouse.site.WrittenDurations;
 /** Reads and writes scenario.yaml. */
 final class SettingsFile {
     static final String NAME = "scenario.yaml";
-    private static final int MOST_COORDINATORS = 99;
+    private static final int MOST_COORDINATORS = 1_000;
     private static final List<String> KEYS = List.of(
             "seed",
             "warmup",
@@ -39,8 +40,7 @@ final class SettingsFile {
             "duplicate",
             "reorder",
             "wire_delay",
-            "wire_loss",
-            "faults");
+            "wire_loss", "line_delay", "places", "faults");
 
     private SettingsFile() {}
 
@@ -78,7 +78,9 @@ final class SettingsFile {
             lines.add("wire_delay: " + print(settings.wire().delay()));
             lines.add("wire_loss: " + BigDecimal.valueOf(settings.wire().loss()).toPlainString());
         }
-        if (!settings.faults().isEmpty()) {
+        if (!settings.geography().lineDelay().isZero()) { lines.add("line_delay: " + print(settings.geography().lineDelay())); }
+ lines.addAll(PlaceEntries.print(settings.geography().places()));
+ if (!settings.faults().isEmpty()) {
             lines.add("faults:");
             settings.faults().forEach(fault -> lines.add("  - " + FaultEntry.print(fault)));
         }
@@ -99,8 +101,10 @@ final class SettingsFile {
             fields.complain("duration", "is shorter than the warm-up, which it includes");
         }
         int replicas = fields.optional("replicas", SettingsFile::replicas, 3);
-        int coordinators =
-                fields.optional("coordinators", text -> (int) FileMapping.whole(text, 3, MOST_COORDINATORS), replicas);
+        List<Place> places = PlaceEntries.read(fields, site, MOST_COORDINATORS);
+ int coordinators = fields.optional("coordinators", text -> (int) FileMapping.whole(text, 3, MOST_COORDINATORS), places.isEmpty() ? replicas : places.size());
+ if (!places.isEmpty() && coordinators != places.size()) { fields.complain("coordinators", "differs from the " + places.size() + " of places; leave it out"); }
+ Settings.Geography geography = new Settings.Geography(places, fields.optional("line_delay", WrittenDurations::ofField, Duration.ZERO));
         if (coordinators < replicas) {
             fields.complain("replicas", "is more than the " + coordinators + " coordinators; add coordinators");
         }
@@ -121,14 +125,14 @@ final class SettingsFile {
                 fields.optional("wire_loss", SettingsFile::share, 0.0));
         List<Fault> faults = new ArrayList<>();
         for (FileMapping entry : fields.items("faults")) {
-            Fault fault = new FaultEntry(entry, site, coordinators).read();
+            Fault fault = new FaultEntry(entry, site, coordinators, places).read();
             if (fault != null) {
                 faults.add(fault);
             }
         }
         return duration == null
                 ? null
-                : new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, faults);
+                : new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, geography, faults);
     }
 
     private static int replicas(String text) {

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.scenario.Wan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -111,7 +112,7 @@ public final class SimulatedCampus implements Cluster {
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         random.nextBytes(campusSecret);
         this.network =
-                new SimulatedNetwork(clock, random.split(), scenario.settings().wire());
+                new SimulatedNetwork(clock, random.split(), Wan.of(scenario));
         buildCells(random.split(), recorder, locks, flash);
         buildCoordinators(random.split(), sizes, recorder, decisions);
         buildGateways(random.split(), protocol);
@@ -139,7 +140,7 @@ public final class SimulatedCampus implements Cluster {
                 .mapToObj(Play::coordinator)
                 .toList();
         NodeSettings settings =
-                new NodeSettings(names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes);
+                new NodeSettings(names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes).withPlaces(Wan.of(scenario).places());
         for (String name : names) {
             coordinators.put(
                     name,
@@ -289,7 +290,8 @@ public final class SimulatedCampus implements Cluster {
 
     @Override
     public void fault(FaultLine.Target target, String name, Fault.Action action, boolean begins) {
-        if (target == FaultLine.Target.DEVICE) {
+        if (target == FaultLine.Target.LINE) { network.cutLine(name, begins); return; }
+if (target == FaultLine.Target.DEVICE) {
             cellOf(name).devices().fault(name, action, begins);
             return;
         }

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.scenario.Wan;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,8 @@ public final class SimulatedNetwork {
     private final Set<Route> cut = new HashSet<>();
     private final Map<String, Long> delaysUs = new HashMap<>();
     private final Set<String> cutFromGateways = new HashSet<>();
-    private final Settings.Wire wire;
+    private final Set<String> linesDown = new HashSet<>();
+private final Wan wan;
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
     private Meddler meddler = Meddler.NONE;
@@ -50,8 +52,7 @@ public final class SimulatedNetwork {
         List<Long> delaysUs(String from, String to, String mailbox, byte[] message);
     }
 
-    SimulatedNetwork(VirtualClock clock, RandomGenerator random, Settings.Wire wire) {
-        this.wire = wire;
+    SimulatedNetwork(VirtualClock clock, RandomGenerator random, Wan wan) { this.wan = wan;
         this.clock = clock;
         this.random = random;
     }
@@ -88,7 +89,9 @@ public final class SimulatedNetwork {
         set(cutFromGateways, coordinator, begins);
     }
 
-    boolean isIsolated(String node) {
+    void cutLine(String line, boolean begins) { set(linesDown, line, begins); }
+
+boolean isIsolated(String node) {
         return isolated.contains(node);
     }
 
@@ -107,7 +110,7 @@ public final class SimulatedNetwork {
         }
     }
 
-    private boolean carries(String from, String to) {
+    private boolean carries(String from, String to) { if (!wan.joins(from, to, linesDown)) { return false; }
         return (isolated.isEmpty() && cut.isEmpty() && cutFromGateways.isEmpty())
                 || from.equals(to)
                 || !(shuns(from, to) || shuns(to, from) || cut.contains(new Route(from, to)));
@@ -183,11 +186,7 @@ public final class SimulatedNetwork {
         }
 
         private long overWireUs(String node) {
-            return Transport.isCoordinator(name) && Transport.isCoordinator(node)
-                    ? connections
-                            .computeIfAbsent(node, unused -> new WireConnection(wire))
-                            .arrivalUs(clock.nowUs(), random)
-                    : clock.nowUs();
+            return connections.computeIfAbsent(node, unused -> new WireConnection(wan.between(name, node))).arrivalUs(clock.nowUs(), random);
         }
 
         private void receive(String from, String mailbox, byte[] message) {

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.scenario.Wan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ class MeshTest {
 
     private final VirtualClock clock = new VirtualClock(0);
     private final SimulatedNetwork network =
-            new SimulatedNetwork(clock, new SplittableRandom(1), Settings.Wire.PERFECT);
+            new SimulatedNetwork(clock, new SplittableRandom(1), Wan.flat());
     private final Transport gateway = start(GATEWAY);
     private final Transport leader = start(LEADER);
     private final Transport relay = start(RELAY);

@@ -50,8 +50,7 @@ final class CoordinatorDuty implements Worker.Duty {
                 new CoordinatorShell.Settings(
                         Credentials.coordinatorFolder(Path.of(briefing.getCredentialsFolder()), job.getNumber()),
                         Path.of(briefing.getDataFolder()),
-                        Layouts.coordinators(briefing.getLayout()),
-                        Map.of(),
+                        Layouts.coordinators(briefing.getLayout()), Layouts.wan(briefing.getLayout()).places(),
                         briefing.getLayout().getReplicas(),
                         new InetSocketAddress(host, job.getPort()),
                         new InetSocketAddress(host, job.getApiPort()),

@@ -1,5 +1,7 @@
 package org.rouse.launch.fleet;
 
+import java.util.concurrent.ThreadLocalRandom;
+import org.rouse.scenario.Wan;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,20 +12,19 @@ import org.rouse.platform.Transport;
 import org.rouse.scenario.Settings;
 import org.rouse.simulation.play.WireConnection;
 
-/** Holds back what goes to other coordinators for as long as the scenario's wire would take. */
+/** Holds back what a coordinator sends, and what gateways send it, for as long as the scenario's network would take. */
 final class FarTransport implements Transport {
     private final Transport near;
     private final Loop loop;
-    private final Settings.Wire wire;
-    private final SplittableRandom random = new SplittableRandom();
-    private final Map<String, Far> coordinators = new HashMap<>();
+    private final Wan wan;
+private final Map<String, Far> outgoing = new HashMap<>();
 
     private record Far(WireConnection connection, Queue<Runnable> onTheWay) {}
 
-    FarTransport(Transport near, Loop loop, Settings.Wire wire) {
+    FarTransport(Transport near, Loop loop, Wan wan) {
         this.near = near;
         this.loop = loop;
-        this.wire = wire;
+        this.wan = wan;
     }
 
     @Override
@@ -33,25 +34,24 @@ final class FarTransport implements Transport {
 
     @Override
     public void send(String node, String mailbox, byte[] message) {
-        if (!Transport.isCoordinator(node) || node.equals(self())) {
-            near.send(node, mailbox, message);
-            return;
-        }
-        loop.execute(() -> {
-            Far far =
-                    coordinators.computeIfAbsent(node, first -> new Far(new WireConnection(wire), new ArrayDeque<>()));
-            far.onTheWay.add(() -> near.send(node, mailbox, message));
-            long nowUs = loop.nowUs();
-            // Timers that are due together may run in any order, so each takes the oldest message.
-            loop.after(
-                    far.connection.arrivalUs(nowUs, random) - nowUs,
-                    () -> far.onTheWay.remove().run());
-        });
-    }
+        if (isNear(node)) { near.send(node, mailbox, message); } else {
+  loop.execute(() -> hold(outgoing, node, loop, () -> near.send(node, mailbox, message))); } }
+
+ private boolean isNear(String node) { return wan.between(self(), node).equals(Settings.Wire.PERFECT); }
+
+ private void hold(Map<String, Far> byNode, String node, Loop on, Runnable delivery) {
+  Far far = byNode.computeIfAbsent(node, first -> new Far(new WireConnection(wan.between(self(), node)), new ArrayDeque<>()));
+  far.onTheWay.add(delivery);
+  long nowUs = on.nowUs();
+  // Timers that are due together may run in any order, so each takes the oldest message.
+  on.after(far.connection.arrivalUs(nowUs, ThreadLocalRandom.current()) - nowUs, () -> far.onTheWay.remove().run());
+ }
 
     @Override
     public void listen(String mailbox, Loop receiversLoop, Receiver receiver) {
-        near.listen(mailbox, receiversLoop, receiver);
+        Map<String, Far> incoming = new HashMap<>();
+ near.listen(mailbox, receiversLoop, (from, message) -> {
+  if (Transport.isCoordinator(from) || isNear(from)) { receiver.receive(from, message); } else { hold(incoming, from, receiversLoop, () -> receiver.receive(from, message)); } });
     }
 
     @Override

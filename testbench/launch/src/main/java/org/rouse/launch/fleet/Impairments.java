@@ -1,5 +1,6 @@
 package org.rouse.launch.fleet;
 
+import org.rouse.scenario.Wan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,13 +19,12 @@ import org.rouse.simulation.play.Slowness;
 
 /** Plays the faults of a coordinator's network and disk inside its own process, which needs no rights over the machine. */
 final class Impairments implements CoordinatorShell.Rigging {
-    private final Settings.Wire wire;
+    private final Wan wan;
     private final Threads threads;
     private volatile Impairment inForce;
 
     Impairments(Briefing briefing, Threads threads) {
-        Layout layout = briefing.getLayout();
-        wire = new Settings.Wire(Duration.ofNanos(layout.getWireDelayUs() * 1000), layout.getWireLoss());
+        wan = Layouts.wan(briefing.getLayout());
         inForce = briefing.getImpairment();
         this.threads = threads;
     }
@@ -36,8 +36,8 @@ final class Impairments implements CoordinatorShell.Rigging {
     @Override
     public Transport around(TlsTransport transport) {
         transport.isolateFrom(
-                node -> inForce.getIsolated() || (inForce.getCutFromGateways() && !Transport.isCoordinator(node)));
-        return wire.equals(Settings.Wire.PERFECT) ? transport : new FarTransport(transport, threads.loop("wire"), wire);
+                node -> inForce.getIsolated() || !wan.joins(transport.self(), node, inForce.getLinesDownList()) || (inForce.getCutFromGateways() && !Transport.isCoordinator(node)));
+        return wan.isInstant() ? transport : new FarTransport(transport, threads.loop("wire"), wan);
     }
 
     @Override

@@ -1,5 +1,11 @@
 package org.rouse.launch.fleet;
 
+import java.util.stream.Collectors;
+import java.time.Duration;
+import org.rouse.site.Place;
+import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
+import static java.util.Objects.requireNonNull;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -33,13 +39,15 @@ public final class Layouts {
      * cores for them, and beyond that neighbours share. A gateway that a fault will stop always has its own.
      */
     static Layout local(Scenario scenario, int cores, IntSupplier ports) {
-        Layout.Builder layout = Layout.newBuilder()
+        Wan wan = Wan.of(scenario);
+Layout.Builder layout = Layout.newBuilder().putAllLines(wan.lines()).setLineDelayUs(wan.lineDelay().toNanos() / 1000)
                 .setReplicas(scenario.settings().replicas())
                 .setWireDelayUs(scenario.settings().wire().delay().toNanos() / 1000)
                 .setWireLoss(scenario.settings().wire().loss());
         for (int number = 1; number <= scenario.settings().coordinators(); number++) {
-            job(layout, Identity.coordinator(number).name())
-                    .getCoordinatorBuilder()
+            Place place = requireNonNull(wan.places().get(Identity.coordinator(number).name()));
+job(layout, Identity.coordinator(number).name())
+                    .getCoordinatorBuilder().setSite(place.site()).setRoom(place.room())
                     .setNumber(number)
                     .setPort(ports.getAsInt())
                     .setApiPort(ports.getAsInt());
@@ -71,7 +79,11 @@ public final class Layouts {
         return layout.build();
     }
 
-    public static URI api(Job coordinator) {
+    static Wan wan(Layout layout) {
+ Map<String, Place> places = layout.getJobsList().stream().filter(Job::hasCoordinator).collect(Collectors.toMap(Job::getName, job -> new Place(job.getCoordinator().getSite(), job.getCoordinator().getRoom())));
+ return new Wan(places, layout.getLinesMap(), new Settings.Wire(Duration.ofNanos(layout.getWireDelayUs() * 1000), layout.getWireLoss()), Duration.ofNanos(layout.getLineDelayUs() * 1000)); }
+
+ public static URI api(Job coordinator) {
         return URI.create("http://" + coordinator.getHost() + ":"
                 + coordinator.getCoordinator().getApiPort());
     }

@@ -1,5 +1,6 @@
 package org.rouse.launch.fleet;
 
+import java.util.TreeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ public final class Slot {
     private final DataFolder data;
     private final Fleet.Listener listener;
     private final Set<Fault.Action> inForce = EnumSet.noneOf(Fault.Action.class);
-    private Child child;
+    private final Set<String> linesDown = new TreeSet<>();
+private Child child;
     private Brake brake = Brake.OFF;
     private @Nullable Guardian braking;
     private boolean closed;
@@ -110,7 +112,12 @@ public final class Slot {
         followBrakes();
     }
 
-    /** Starts it again after it has died by itself, or by another's hand. */
+    /** Only coordinators play a cut line, since each message has one at an end. */
+ public synchronized void cutLine(String line, boolean begins) {
+ if (begins) { linesDown.add(line); } else { linesDown.remove(line); }
+ if (!closed && !isDead()) { child.tell(Order.newBuilder().setImpair(impairment())); } }
+
+ /** Starts it again after it has died by itself, or by another's hand. */
     public synchronized void restart() {
         fault(Fault.Action.KILL, true);
         fault(Fault.Action.KILL, false);
@@ -179,7 +186,7 @@ public final class Slot {
         return Impairment.newBuilder()
                 .setIsolated(inForce.contains(Fault.Action.ISOLATE))
                 .setCutFromGateways(inForce.contains(Fault.Action.CUT))
-                .setSlowDisk(inForce.contains(Fault.Action.SLOW_DISK))
+                .addAllLinesDown(linesDown).setSlowDisk(inForce.contains(Fault.Action.SLOW_DISK))
                 .build();
     }
 

@@ -1,5 +1,7 @@
 package org.rouse.launch.hosts;
 
+import org.rouse.site.Place;
+import org.rouse.scenario.Wan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +69,8 @@ final class Conductor {
         check(share, scenario);
         ScenarioFolder.copy(share.scenario(), share.out());
         long offsetUs = RunClock.offsetUs(Instant.now());
-        Cue first = Cue.newBuilder()
+        List<Place> places = scenario.settings().geography().places();
+Cue first = Cue.newBuilder().addAllSites(places.stream().map(Place::site).toList()).addAllRooms(places.stream().map(Place::room).toList())
                 .setReplicas(scenario.settings().replicas())
                 .setProtocol(protocol.name())
                 .build();
@@ -93,9 +96,9 @@ final class Conductor {
             throw new IllegalArgumentException("on separate machines a scenario can neither list faults nor read the"
                     + " clock bag; cause faults from outside and note them with 'rouse faults', or use 'rouse run'");
         }
-        if (!scenario.settings().wire().equals(Settings.Wire.PERFECT)) {
+        if (!Wan.of(scenario).isInstant()) {
             throw new IllegalArgumentException(
-                    "on separate machines the wire is real; remove wire_delay and wire_loss, and slow the network from outside");
+                    "on separate machines the wire is real; remove wire_delay, wire_loss and line_delay, and slow the network from outside");
         }
         if (Files.exists(share.out().resolve(RecordFolder.PARTS)) || RecordFolder.isMerged(share.out())) {
             throw new IllegalArgumentException(share.out() + " holds a record already. The runner cannot resume a run,"

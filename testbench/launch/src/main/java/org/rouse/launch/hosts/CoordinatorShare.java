@@ -1,5 +1,9 @@
 package org.rouse.launch.hosts;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.rouse.site.Place;
+import org.rouse.simulation.play.Play;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -34,8 +38,7 @@ final class CoordinatorShare {
                     new CoordinatorShell.Settings(
                             Credentials.coordinatorFolder(share.credentials(), machine.coordinator()),
                             share.data(),
-                            share.hosts().coordinators(),
-                            Map.of(),
+                            share.hosts().coordinators(), places(link.cue()),
                             link.cue().getReplicas(),
                             machine.address(),
                             machine.api(),
@@ -50,7 +53,10 @@ final class CoordinatorShare {
         }
     }
 
-    private static long systemUs() {
+    private static Map<String, Place> places(Cue cue) {
+ return IntStream.range(0, cue.getSitesCount()).boxed().collect(Collectors.toMap(index -> Play.coordinator(index + 1), index -> new Place(cue.getSites(index), cue.getRooms(index)))); }
+
+ private static long systemUs() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 

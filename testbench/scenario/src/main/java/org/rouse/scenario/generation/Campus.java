@@ -14,7 +14,7 @@ import org.rouse.rules.Names;
  * a desk, a smoke detector with 15 dampers, and thermometers for the rest.
  */
 final class Campus {
-    private static final int BUILDINGS_A_CENSUS = 14;
+    
     private static final String ROOMS = """
             bag {lab}/tokens for lab in */*/lab-* holds ("ventilation")
             bag {lab}/state for lab in */*/lab-*
@@ -23,24 +23,26 @@ final class Campus {
 
     private final Dice dice;
     private final SiteSheets sheets;
+private final Estate estate;
     private final Map<String, List<String>> floorsByBuilding = new LinkedHashMap<>();
     private final List<String> floors = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<String> thermometers = new ArrayList<>();
     private final Map<String, List<String>> smokeDampers = new LinkedHashMap<>();
 
-    Campus(Recipe recipe, Dice dice, SiteSheets sheets) {
+    Campus(Recipe recipe, Estate estate, Dice dice, SiteSheets sheets) { this.estate = estate;
         this.dice = dice;
         this.sheets = sheets;
         for (int cell = 0; cell < recipe.cells(); cell++) {
-            String building = numbered("b", cell * recipe.buildingCount() / recipe.cells() + 1);
+            String building = estate.buildingOf(cell);
             List<String> ofBuilding = floorsByBuilding.computeIfAbsent(building, name -> new ArrayList<>());
             ofBuilding.add(numbered(building + "/c", ofBuilding.size() + 1));
             floors.add(ofBuilding.get(ofBuilding.size() - 1));
         }
-        sheets.rules(ROOMS);
+        floorsByBuilding.keySet().forEach(building -> sheets.building(building, estate.siteOf(building)));
+sheets.rules(ROOMS);
         floorsByBuilding.keySet().stream()
-                .map(Campus::censusOf)
+                .map(estate::censusOf)
                 .distinct()
                 .forEach(census -> sheets.rules("bag " + census + " holds (\"count\", 0)\n"));
         writeRoomRules();
@@ -128,7 +130,8 @@ final class Campus {
         IntStream.rangeClosed(1, 3).forEach(ward -> addWard(floor + "/ward-" + ward, bustle));
         IntStream.rangeClosed(1, 3)
                 .forEach(door -> addDoor(floor + "/door-" + door, bustle, door == 1 && dice.chance(0.4)));
-        addCallPoint(floor + "/call-1", bustle, dice.chance(0.2) ? dice.pick(floors) : above);
+        String deskFloor = dice.chance(0.2) ? dice.pick(floors) : above;
+addCallPoint(floor + "/call-1", bustle, estate.siteOf(deskFloor).equals(estate.siteOf(floor)) ? deskFloor : above);
         sheets.device(floor + "/desk/lamp", dice.hops(), display("call"));
         sheets.device(floor + "/smoke/detector", dice.hops(), flag("alarm", false));
         for (int number = 1; number <= 15; number++) {
@@ -170,7 +173,7 @@ final class Campus {
         sheets.device(door + "/latch", hops, display("release"));
         List<String> actions = new ArrayList<>(countUp(Names.building(door) + "/occupancy", "?n"));
         if (isEntrance) {
-            actions.addAll(countUp(censusOf(Names.building(door)), "?c"));
+            actions.addAll(countUp(estate.censusOf(Names.building(door)), "?c"));
         }
         actions.add(put(door + "/latch", "release", "?id"));
         sheets.rule("admit:" + door, "get " + door + "/reader (\"badge\", ?id)", actions);
@@ -198,11 +201,7 @@ final class Campus {
         return closed;
     }
 
-    /** Each group of 14 buildings counts its entrances in its first. */
-    private static String censusOf(String building) {
-        int number = Integer.parseInt(building.substring(1));
-        return numbered("b", number - (number - 1) % BUILDINGS_A_CENSUS) + "/census";
-    }
+    
 
     private static String flag(String point, boolean initial) {
         return point + ",sensor,boolean,,," + initial;
@@ -212,7 +211,7 @@ final class Campus {
         return point + ",actuator,number,0,100," + initial;
     }
 
-    private static String numbered(String prefix, int number) {
+    static String numbered(String prefix, int number) {
         return prefix + (number < 10 ? "0" : "") + number;
     }
 }

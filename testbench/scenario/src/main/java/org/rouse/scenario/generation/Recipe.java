@@ -9,6 +9,7 @@ import org.rouse.scenario.Fault;
  *
  * @param cells scales devices, rules and firings together; 300 is the reference campus
  * @param buildings zero for 14 in every 300 cells
+ * @param sites of a health system; zero for one in every 75 cells, and at least two
  * @param load scales the firing rate alone; 1 is 2,000 firings a second at 300 cells
  * @param seconds how long it runs after the warm-up
  * @param fault what failover-peak does to its leader and gateway
@@ -17,8 +18,7 @@ import org.rouse.scenario.Fault;
 public record Recipe(
         Workload workload,
         int cells,
-        int buildings,
-        double load,
+        int buildings, int sites, double load,
         int seconds,
         @Nullable Surge surge,
         Fault.Action fault,
@@ -26,7 +26,8 @@ public record Recipe(
         long seed) {
     static final long WARMUP_MS = 20_000;
     private static final int MOST_CELLS = 10_000;
-    private static final int MOST_SECONDS = 30 * 86_400;
+    private static final int MOST_SITES = 330;
+private static final int MOST_SECONDS = 30 * 86_400;
     private static final double MOST_LOAD = 100;
 
     /** A stretch at another load, counted from time 0. */
@@ -42,6 +43,7 @@ public record Recipe(
 
     public Recipe {
         needInRange(cells, seconds, allowanceUa);
+need(sites >= 0 && sites <= MOST_SITES, "--sites must be from 1 to " + MOST_SITES);
         need(buildings >= 0 && buildings <= cells, "--buildings cannot be negative or more than --cells");
         need(load >= 0 && load <= MOST_LOAD, "--load must be from 0 to 100");
         need(
@@ -49,12 +51,18 @@ public record Recipe(
                 "--fault must be kill, pause or isolate");
     }
 
-    /** The workload at the given size and load, and otherwise as usual. */
+    /** With the usual number of sites. */
+ public Recipe(Workload workload, int cells, int buildings, double load, int seconds, @Nullable Surge surge, Fault.Action fault, double allowanceUa, long seed) {
+ this(workload, cells, buildings, 0, load, seconds, surge, fault, allowanceUa, seed); }
+
+ /** The workload at the given size and load, and otherwise as usual. */
     public static Recipe of(Workload workload, int cells, double load, int seconds, long seed) {
-        return new Recipe(workload, cells, 0, load, seconds, null, Fault.Action.KILL, 0, seed);
+        return new Recipe(workload, cells, 0, 0, load, seconds, null, Fault.Action.KILL, 0, seed);
     }
 
-    int buildingCount() {
+    int siteCount() { return sites > 0 ? sites : Math.max(cells > 2 ? 2 : 1, cells / 75); }
+
+int buildingCount() {
         return buildings > 0 ? buildings : (int) Math.max(1, Math.rint(cells * 14 / 300.0));
     }
 

@@ -1,5 +1,7 @@
 package org.rouse.scenario.generation;
 
+import java.util.HashMap;
+import org.rouse.site.Place;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +18,8 @@ final class SiteSheets {
     private final StringBuilder gateways = new StringBuilder("gateway,backup\n");
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand");
     private final StringBuilder points = new StringBuilder("device,point,role,type,min,max,initial\n");
-    private final StringBuilder rules = new StringBuilder();
+    private final StringBuilder buildings = new StringBuilder();
+private final StringBuilder rules = new StringBuilder();
     private final Map<String, Link> links = new LinkedHashMap<>();
 
     SiteSheets(Dice dice, double allowanceUa) {
@@ -29,7 +32,9 @@ final class SiteSheets {
         return floor + "/gw";
     }
 
-    void gateway(String floor, String backupFloor) {
+    void building(String name, String site) { buildings.append(site.equals(Place.DATA_CENTRES) ? "" : name + "," + site + "\n"); }
+
+void gateway(String floor, String backupFloor) {
         gateways.append(gatewayOf(floor) + "," + (backupFloor.equals(floor) ? "" : gatewayOf(backupFloor)) + "\n");
     }
 
@@ -54,7 +59,7 @@ final class SiteSheets {
     }
 
     SiteFiles files() {
-        return SiteFiles.of(Map.of(
+        Map<String, String> files = new HashMap<>(Map.of(
                 SiteFiles.GATEWAYS,
                 gateways.toString(),
                 SiteFiles.DEVICES,
@@ -62,6 +67,6 @@ final class SiteSheets {
                 SiteFiles.POINTS,
                 points.toString(),
                 "rules/campus.rules",
-                rules.toString()));
+                rules.toString())); if (!buildings.isEmpty()) { files.put(SiteFiles.BUILDINGS, "building,site\n" + buildings); } return SiteFiles.of(files);
     }
 }

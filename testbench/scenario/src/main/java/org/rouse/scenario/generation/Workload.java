@@ -14,7 +14,11 @@ public enum Workload {
     /** A 200-damper rule that is set off every 30 s at 20% loss. One damper is dead for the first half. */
     STORM(21, 3600),
     /** Fifty rules that count on one tuple of a sleepy device, and all fire together every 20 s. */
-    HOT_TUPLE(10, 120);
+    HOT_TUPLE(10, 120),
+ /** The peak's traffic in 40 hospitals on sites of their own, and 800 clinics that three data centres keep. */
+ HEALTH_SYSTEM(3_000, 60),
+ /** The same. For half of the time a data centre, two sites' lines and one coordinator of each site are down. */
+ HEALTH_SYSTEM_FAILOVER(3_000, 60);
 
     private final int cells;
     private final int seconds;
@@ -32,7 +36,9 @@ public enum Workload {
                         + "; choose from " + List.of(values()) + " and " + List.of(RoughWorkload.values())));
     }
 
-    public int defaultCells() {
+    public boolean hasSites() { return this == HEALTH_SYSTEM || this == HEALTH_SYSTEM_FAILOVER; }
+
+public int defaultCells() {
         return cells;
     }
 

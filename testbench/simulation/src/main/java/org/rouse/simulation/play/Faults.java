@@ -1,5 +1,8 @@
 package org.rouse.simulation.play;
 
+import org.rouse.site.Place;
+import java.util.function.Predicate;
+import org.rouse.scenario.Wan;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -118,7 +121,8 @@ final class Faults {
         if (fault.target() instanceof Fault.Gateway gateway) {
             return Optional.of(hits(fault, FaultLine.Target.GATEWAY, List.of(gateway.name())));
         }
-        if (fault.target() instanceof Fault.Devices devices) {
+        if (fault.target() instanceof Fault.SiteLine line) { return Optional.of(hits(fault, FaultLine.Target.LINE, List.of(line.name()))); }
+ if (fault.target() instanceof Fault.Devices devices) {
             List<String> names = scenario.devices(devices.glob()).stream()
                     .map(SiteDevice::name)
                     .toList();
@@ -145,9 +149,9 @@ final class Faults {
                             .findFirst())
                     .map(List::of);
         }
-        return Optional.of(IntStream.rangeClosed(1, scenario.settings().coordinators())
-                .mapToObj(Play::coordinator)
-                .toList());
+        Predicate<Place> isHit = target instanceof Fault.Room room ? room.place()::equals
+  : place -> !(target instanceof Fault.WholeSite site) || site.name().equals(place.site());
+ return Optional.of(Wan.of(scenario).places().entrySet().stream().filter(node -> isHit.test(node.getValue())).map(Map.Entry::getKey).toList());
     }
 
     private boolean isUnharmed(String coordinator) {

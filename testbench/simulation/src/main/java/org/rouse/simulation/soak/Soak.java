@@ -1,5 +1,6 @@
 package org.rouse.simulation.soak;
 
+import org.rouse.simulation.sites.SiteTrial;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +83,16 @@ public final class Soak {
         });
     }
 
-    private static Verdict run(long seed, int calm, @Nullable Path out) {
+    /** The same for the seed's {@link SiteTrial}. */
+ public static Verdict runSites(long seed, @Nullable Path out) {
+ return caught(seed, () -> {
+  Scenario scenario = new SiteTrial(seed).scenario();
+  List<String> failures = new ArrayList<>();
+  RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+  failures.addAll(SiteTrial.doubts(new History(scenario, record)));
+  return verdict(seed, failures, record); }); }
+
+ private static Verdict run(long seed, int calm, @Nullable Path out) {
         Trial trial = Trial.of(seed, CALMS.get(calm));
         List<String> failures = new ArrayList<>();
         RunRecord record = play(trial.scenario(), trial::play, out, failures);

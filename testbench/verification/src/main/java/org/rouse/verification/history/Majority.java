@@ -1,5 +1,10 @@
 package org.rouse.verification.history;
 
+import java.util.Collection;
+import java.util.stream.Collectors;
+import org.rouse.site.Place;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +28,7 @@ import org.rouse.record.FaultLine;
  * So does one with a {@code cut-link}, whose name is those of its two ends, as long as a third member joins them.
  * Neither {@code slow} nor {@code slow-disk} is an excuse.
  *
- * <p>The record does not say which coordinators hold which shard, so a fault counts against every shard. That can
+ * <p>The record does not say which coordinators hold which shard, so a fault counts against every shard of its site, and those of one room against a minority of each if three rooms allow that. That can
  * excuse too much, and never too little.
  */
 final class Majority {
@@ -35,6 +40,7 @@ final class Majority {
 
     private final int replicas;
     private final List<String> coordinators;
+private final Map<String, Place> places;
     private final Map<String, Integer> cut = new HashMap<>();
     private final Map<String, Integer> cutLinks = new HashMap<>();
     private final Map<String, Integer> away = new HashMap<>();
@@ -44,17 +50,13 @@ final class Majority {
     private final List<Spans.Span> lacking = new ArrayList<>();
     private long nowUs = -Spans.FOREVER_US;
 
-    private Majority(int coordinators, int replicas) {
-        this.coordinators = IntStream.rangeClosed(1, coordinators)
-                .mapToObj(number -> "coordinator-" + number)
-                .toList();
+    private Majority(Map<String, Place> places, int replicas) { this.places = places; this.coordinators = List.copyOf(places.keySet());
         this.replicas = replicas;
     }
 
-    static Spans lacking(List<FaultLine> faults, int coordinators, int replicas) {
-        Majority majority = new Majority(coordinators, replicas);
+    static Spans lacking(List<FaultLine> faults, Map<String, Place> places, int replicas) { Majority majority = new Majority(places, replicas);
         for (FaultLine fault : faults) {
-            if (fault.target() == FaultLine.Target.COORDINATOR
+            if (fault.target() == FaultLine.Target.COORDINATOR && Stream.of(fault.name().split(" ", -1)).allMatch(places::containsKey)
                     && (RESTARTS.contains(fault.action())
                             || ABSENCES.contains(fault.action())
                             || fault.action().equals(CUT)
@@ -85,11 +87,11 @@ final class Majority {
         while (nowUs < untilUs) {
             Set<String> absent = absent();
             boolean serving = isServing(absent);
-            boolean canRejoin = serving || absent.size() <= (replicas == 5 ? 1 : 0);
+            boolean canRejoin = serving || mostMembersAmong(absent) <= (replicas == 5 ? 1 : 0);
             restarted.replaceAll((member, dueUs) ->
                     canRejoin && !absent.contains(member) ? Math.min(dueUs, nowUs + REJOINING_US) : Spans.FOREVER_US);
             long nextUs = restarted.values().stream().reduce(untilUs, Math::min);
-            if (!serving || cut.size() + absent.size() >= replicas) {
+            if (!serving || cut.size() + mostMembersAmong(absent) >= replicas) {
                 lacking.add(new Spans.Span(nowUs, nextUs));
             }
             nowUs = nextUs;
@@ -98,7 +100,7 @@ final class Majority {
     }
 
     /** Those that are away, and those that the best placed of the others reaches neither directly nor through a third. */
-    private Set<String> absent() {
+    private Set<String> absent() { if (cutLinks.isEmpty()) { return new HashSet<>(away.keySet()); }
         List<String> present =
                 coordinators.stream().filter(name -> !away.containsKey(name)).toList();
         Set<String> absent = new HashSet<>(away.keySet());
@@ -119,6 +121,16 @@ final class Majority {
     private boolean isServing(Set<String> absent) {
         Set<String> out = new HashSet<>(absent);
         out.addAll(restarted.keySet());
-        return out.size() <= replicas / 2;
-    }
+        return mostMembersAmong(out) <= replicas / 2; }
+
+ private long mostMembersAmong(Set<String> nodes) {
+  return asMinorities(coordinators) >= replicas ? asMinorities(nodes) : nodes.size(); }
+
+ /** How many of the nodes one shard can have, with a minority of its members in each room. */
+ private long asMinorities(Collection<String> nodes) {
+  return nodes.stream().collect(Collectors.groupingBy(this::roomOf, Collectors.counting())).values().stream().mapToLong(size -> Math.min(size, replicas / 2)).sum(); }
+
+ private Place roomOf(String node) {
+  Place place = requireNonNull(places.get(node));
+  return place.room().isEmpty() ? new Place(place.site(), node) : place; }
 }

@@ -1,5 +1,6 @@
 package org.rouse.verification.history;
 
+import org.rouse.scenario.Wan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +31,8 @@ public final class Outages {
     private final Map<String, Spans> cells = new HashMap<>();
     private final Map<String, Spans> devices = new ConcurrentHashMap<>();
     private final Spans pauses;
-    private final Spans shards;
+private final Wan wan;
+    private final SiteOutages sites;
 
     Outages(Scenario scenario, List<FaultLine> lines) {
         this.scenario = scenario;
@@ -46,16 +48,13 @@ public final class Outages {
         }
         open.forEach((struck, sinceUs) -> sinceUs.forEach(fromUs -> note(struck, fromUs, Spans.FOREVER_US)));
         this.pauses = disturbing(FaultLine.Target.BUILDING);
-        this.shards = Majority.lacking(
-                        lines,
-                        scenario.settings().coordinators(),
-                        scenario.settings().replicas())
-                .union(pauses);
+        this.sites = new SiteOutages(scenario, lines, this::lineDown, pauses);
+this.wan = Wan.of(scenario);
         for (SiteGateway gateway : scenario.site().gateways()) {
             Spans unserved =
                     absent(gateway.name()).intersection(gateway.backup() == null ? ALWAYS : absent(gateway.backup()));
             Spans jammed = struck(FaultLine.Target.GATEWAY, gateway.name(), "jam");
-            cells.put(gateway.name(), unserved.union(jammed).union(shards));
+            cells.put(gateway.name(), unserved.union(jammed));
         }
     }
 
@@ -79,9 +78,7 @@ public final class Outages {
         return struck(FaultLine.Target.RULE, rule.name(), action);
     }
 
-    /** When some shard may have had no majority, or was paused. */
-    public Spans ofShards() {
-        return shards;
+    /** When some shard may have had no majority, or was paused, or was cut off from another. */ public Spans ofShards() { return sites.anywhere();
     }
 
     /** When any fault was in force on a node of this kind, or had only just ended. */
@@ -102,12 +99,12 @@ public final class Outages {
                         ? ALWAYS
                         : struck(FaultLine.Target.DEVICE, name, "kill", "wipe", "jam")
                                 .union(unpowered(device))
-                                .union(cells.getOrDefault(device.spec().cell(), shards)));
+                                .union(cells.getOrDefault(device.spec().cell(), Spans.NONE)).union(sites.of(Stream.of(device.spec().building()))));
     }
 
     /** When a transaction on these devices was bound to fail: an outage, a manual override or a broken sensor. */
     public Spans preventing(Collection<DeviceHistory> participants) {
-        Spans all = shards;
+        Spans all = sites.of(participants.stream().map(device -> device.spec().building()));
         for (DeviceHistory device : participants) {
             all = all.union(of(device))
                     .union(struck(FaultLine.Target.DEVICE, device.name(), "override", "fault"))
@@ -126,8 +123,11 @@ public final class Outages {
     }
 
     private Spans absent(String gateway) {
-        return struck(FaultLine.Target.GATEWAY, gateway, "kill", "pause", "isolate");
-    }
+        String line = wan.lineOf(gateway);
+ boolean hasCoordinators = scenario.settings().geography().places().stream().anyMatch(place -> place.site().equals(line));
+ return struck(FaultLine.Target.GATEWAY, gateway, "kill", "pause", "isolate").union(hasCoordinators ? Spans.NONE : lineDown(line)); }
+
+ private Spans lineDown(String line) { return struck(FaultLine.Target.LINE, line, "cut"); }
 
     private Spans struck(FaultLine.Target target, String name, String... actions) {
         List<Spans.Span> spans = new ArrayList<>();

@@ -1,0 +1,5 @@
+/** Seeded trials of sites that lose their lines, rooms and power. */
+@NullMarked
+package org.rouse.simulation.sites;
+
+import org.jspecify.annotations.NullMarked;
