@@ -57,13 +57,15 @@ class Program:
 
 
 class DemoCase(unittest.TestCase):
+    demo_options = ()
+
     @classmethod
     def setUpClass(cls):
         scratch = tempfile.TemporaryDirectory(prefix="rouse-check-")
         cls.addClassCleanup(scratch.cleanup)
         cls.scratch = Path(scratch.name)
         cls.launcher, cls.process_options = cls.install()
-        cls.demo = Program(cls.scratch / "demo.log", [cls.launcher, "demo", "--seconds", "900"], **cls.process_options)
+        cls.demo = Program(cls.scratch / "demo.log", [cls.launcher, "demo", "--seconds", "900", *cls.demo_options], **cls.process_options)
         cls.addClassCleanup(cls.demo.stop)
         cls.demo.printed("COMMITS purge")
         cls.cluster = ["--server", cls.told(r"ROUSE_SERVER=(\S+)"), "--credentials", cls.told(r"ROUSE_CREDENTIALS=(\S+)")]

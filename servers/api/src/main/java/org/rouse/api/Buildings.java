@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.catalog.Directories;
 import org.rouse.rules.Names;
 
 /** The buildings that a request is put to. */
@@ -30,6 +31,15 @@ final class Buildings {
             throw mayLackSome(coordinator);
         }
         return buildings;
+    }
+
+    /** The same, but a site that is alone goes by the buildings that it knows. Its own are among them. */
+    static List<String> allKnown(Coordinator coordinator) {
+        return isAlone(coordinator) ? all(coordinator) : allForSure(coordinator);
+    }
+
+    static boolean isAlone(Coordinator coordinator) {
+        return coordinator.isOutOfReach(Directories.CATALOG);
     }
 
     static Rejection mayLackSome(Coordinator coordinator) {

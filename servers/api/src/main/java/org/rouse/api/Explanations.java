@@ -60,14 +60,28 @@ final class Explanations {
                     .setRule(fields.text("rule"))
                     .setForMs(fields.number("for_ms", 0, LONGEST_DISABLED_MS))
                     .setBy(token.name());
-            give(call, Buildings.allForSure(coordinator), order, replies -> {
+            give(call, Buildings.allKnown(coordinator), order, replies -> {
                 List<String> rules = replies.values().stream()
                         .flatMap(reply -> reply.getExplanation().getFactsList().stream())
                         .toList();
                 if (rules.isEmpty()) {
                     throw worst(List.copyOf(replies.values()));
                 }
-                Runnable answer = () -> call.reply(200, json -> JsonWriter.strings(json, "rules", rules));
+                Runnable answer = () -> {
+                    // A template may have more rules at a site that is out of reach. A rule has only one home.
+                    if (!rules.equals(List.of(order.getRule()))) {
+                        replies.values().stream()
+                                .filter(ShardReply::hasUnavailable)
+                                .findFirst()
+                                .ifPresent(reply -> {
+                                    throw new Rejection(
+                                            Rejection.Kind.OUT_OF_REACH,
+                                            "that holds for " + rules.size() + " of its rules, and there may be more: "
+                                                    + reply.getUnavailable());
+                                });
+                    }
+                    call.reply(200, json -> JsonWriter.strings(json, "rules", rules));
+                };
                 // An edit that is being applied may be about to move the rule to one of these.
                 List<String> others = replies.entrySet().stream()
                         .filter(reply -> reply.getValue().hasNotFound())
@@ -86,9 +100,13 @@ final class Explanations {
             Call call, List<String> buildings, Disable.Builder order, Consumer<Map<String, ShardReply>> then) {
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setDisable(order), Poll.USUAL_BYTES)
                 .then(replies -> {
-                    if (replies.values().stream().anyMatch(reply -> !reply.hasExplanation() && !reply.hasNotFound())) {
-                        throw worst(List.copyOf(replies.values()));
-                    }
+                    replies.forEach((building, reply) -> {
+                        if (!reply.hasExplanation()
+                                && !reply.hasNotFound()
+                                && !(reply.hasUnavailable() && coordinator.isOutOfReach(building))) {
+                            throw Rejection.of(reply);
+                        }
+                    });
                     then.accept(replies);
                 });
     }
@@ -136,12 +154,15 @@ final class Explanations {
     }
 
     private void askAll(Call call, ShardRequest.Builder request, Consumer<List<ShardReply>> then) {
-        new Poll(coordinator, call, Buildings.allForSure(coordinator), request, Poll.USUAL_BYTES)
+        new Poll(coordinator, call, Buildings.allKnown(coordinator), request, Poll.USUAL_BYTES)
                 .then(replies -> then.accept(List.copyOf(replies.values())));
     }
 
     /** "Not found" is said only if every building has said it, in the words of the one with the most to add. */
-    private static Rejection worst(List<ShardReply> replies) {
+    private Rejection worst(List<ShardReply> replies) {
+        if (Buildings.isAlone(coordinator) && replies.stream().allMatch(ShardReply::hasNotFound)) {
+            return Buildings.mayLackSome(coordinator);
+        }
         return Rejection.of(replies.stream()
                 .filter(reply -> !reply.hasNotFound() && !reply.hasExplanation())
                 .findFirst()

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.catalog.Directories;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Actions;
@@ -68,7 +69,8 @@ final class HistoryRoutes {
         int limit = (int) query.number("limit", DEFAULT_ACTIONS, MOST_ACTIONS);
         Recall recall = recall(query).setLimit(limit).build();
         String only = query.optionalText("building");
-        if (only == null && coordinator.mayLackBuildings()) {
+        boolean lacksCatalog = only == null && Buildings.isAlone(coordinator);
+        if (only == null && !lacksCatalog && coordinator.mayLackBuildings()) {
             throw Buildings.mayLackSome(coordinator);
         }
         List<String> buildings = only == null
@@ -79,19 +81,26 @@ final class HistoryRoutes {
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setActions(recall), firstBytes)
                 .then(replies -> {
                     Map<String, Actions> found = new LinkedHashMap<>();
+                    List<String> missing = new ArrayList<>(lacksCatalog ? List.of(Directories.CATALOG) : List.of());
                     replies.forEach((building, reply) -> {
-                        if (!reply.hasActions()) {
+                        if (reply.hasActions()) {
+                            found.put(building, reply.getActions());
+                        } else if (only == null && coordinator.isOutOfReach(building)) {
+                            missing.add(building);
+                        } else {
                             throw Rejection.of(reply);
                         }
-                        found.put(building, reply.getActions());
                     });
                     call.await(
-                            only == null
+                            only == null && !lacksCatalog
                                     ? coordinator.actions(recall)
                                     : CompletableFuture.completedFuture(Actions.getDefaultInstance()),
                             ofCatalog -> {
                                 found.put("", ofCatalog);
-                                call.reply(200, json -> write(json, found, limit));
+                                call.reply(200, json -> {
+                                    write(json, found, limit);
+                                    JsonWriter.strings(json, "missing", missing);
+                                });
                             });
                 });
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.OutOfReachException;
 import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.Protos;
@@ -64,6 +65,9 @@ final class Rejection extends RuntimeException {
         if (failure instanceof RevokedException) {
             return new Rejection(Kind.UNAUTHENTICATED, RevokedException.WHY);
         }
+        if (failure instanceof OutOfReachException) {
+            return new Rejection(Kind.OUT_OF_REACH, String.valueOf(failure.getMessage()));
+        }
         if (failure instanceof UnavailableException) {
             return new Rejection(Kind.UNAVAILABLE, String.valueOf(failure.getMessage()));
         }
@@ -94,7 +98,8 @@ final class Rejection extends RuntimeException {
         TOO_LARGE(413),
         TOO_FAST(429),
         INTERNAL(500),
-        UNAVAILABLE(503);
+        UNAVAILABLE(503),
+        OUT_OF_REACH(503);
 
         final int status;
 

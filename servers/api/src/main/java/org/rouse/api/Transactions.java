@@ -57,7 +57,13 @@ final class Transactions {
             if (inDoubt && replies.values().stream().allMatch(ShardReply::hasNotFound)) {
                 throw Buildings.mayLackSome(coordinator);
             }
-            answerFromAny(call, key, new TreeMap<>(replies));
+            SortedMap<String, ShardReply> counted = new TreeMap<>(replies);
+            if (replies.values().stream().anyMatch(ShardReply::hasAnswer)) {
+                counted.entrySet()
+                        .removeIf(
+                                reply -> reply.getValue().hasUnavailable() && coordinator.isOutOfReach(reply.getKey()));
+            }
+            answerFromAny(call, key, counted);
         });
     }
 

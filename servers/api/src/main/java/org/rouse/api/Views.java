@@ -157,6 +157,7 @@ final class Views {
             json.writeStringField("name", building.name());
             JsonWriter.textOrNull(json, "site", building.site());
             json.writeBooleanField("moving", building.moving());
+            json.writeBooleanField("out_of_reach", building.outOfReach());
             JsonWriter.strings(json, "members", building.members());
             ShardStatus shard = building.status();
             if (shard == null) {

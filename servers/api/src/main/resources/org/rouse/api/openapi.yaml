@@ -664,6 +664,7 @@ components:
       type: object
       properties:
         actions: {type: array, items: {$ref: "#/components/schemas/Action"}}
+        missing: {type: array, items: {type: string}, description: "The buildings that are left out because their site is out of reach, and (catalog) if that is."}
         forgotten_until: {type: string, format: date-time, nullable: true, description: Set if some that were asked for may no longer be kept.}
     Action:
       type: object
@@ -890,6 +891,7 @@ components:
       properties:
         name: {type: string}
         site: {type: string, nullable: true, description: "The site that keeps it, or null for the data centres."}
+        out_of_reach: {type: boolean, description: "It is kept at another site, of which this node hears nothing. It may well be serving there."}
         moving: {type: boolean, description: Some of its members have yet to be replaced by those that it should have.}
         members: {type: array, items: {type: string}}
         leader: {type: string, nullable: true}
@@ -996,6 +998,6 @@ components:
       properties:
         error:
           type: string
-          enum: [invalid, unauthenticated, forbidden, not_found, wrong_method, conflict, too_large, too_fast, internal, unavailable]
+          enum: [invalid, unauthenticated, forbidden, not_found, wrong_method, conflict, too_large, too_fast, internal, unavailable, out_of_reach]
         message: {type: string}
         mistakes: {type: array, items: {type: string}}

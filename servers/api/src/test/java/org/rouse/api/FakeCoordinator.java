@@ -133,9 +133,9 @@ final class FakeCoordinator implements Coordinator {
                 name(),
                 List.of(new ClusterStatus.Node(name(), Place.UNSTATED, true, false, 2, 1, "", "0.2.0")),
                 List.of(
-                        new ClusterStatus.Building("b1", "", false, List.of(name()), led, ""),
+                        new ClusterStatus.Building("b1", "", false, false, List.of(name()), led, ""),
                         new ClusterStatus.Building(
-                                "b2", "", false, List.of(name()), reachesB2 ? led : null, "a majority")),
+                                "b2", "", false, false, List.of(name()), reachesB2 ? led : null, "a majority")),
                 formerBuildings(),
                 new ClusterStatus.Margin(1, 0, List.of(), List.of())));
     }
@@ -229,6 +229,11 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public long siteVersion() {
         return 1;
+    }
+
+    @Override
+    public boolean isOutOfReach(String building) {
+        return false;
     }
 
     @Override

@@ -45,6 +45,7 @@ public record ClusterStatus(
             String name,
             String site,
             boolean moving,
+            boolean outOfReach,
             List<String> members,
             @Nullable ShardStatus status,
             String waitingFor) {}

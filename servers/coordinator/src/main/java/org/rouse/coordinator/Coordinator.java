@@ -36,6 +36,9 @@ public interface Coordinator {
     /** Whether this node reaches too few of the others to know how things stand. */
     boolean isCutOff();
 
+    /** Whether the building, or the catalog, is kept at another site of which this node hears nothing. A request to it fails at once. */
+    boolean isOutOfReach(String building);
+
     /** The buildings of the site, in order, from this node's copy of the directory. */
     List<String> buildings();
 
@@ -54,7 +57,7 @@ public interface Coordinator {
      */
     void request(String building, ShardRequest request, Consumer<ShardReply> reply);
 
-    /** Makes these files the site. It completes when every shard has installed its share. */
+    /** Makes these files the site. It completes when every shard has installed its share, and fails with an {@link OutOfReachException} once all have that can be reached. */
     default CompletableFuture<InstalledSite> apply(SiteFiles files, String who, String why) {
         return apply(files, who, why, 0);
     }

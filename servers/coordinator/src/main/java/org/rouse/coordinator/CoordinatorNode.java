@@ -107,6 +107,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public boolean isOutOfReach(String building) {
+        return hosting.siteHiding(building) != null;
+    }
+
+    @Override
     public List<String> buildings() {
         return hosting.directory().getBuildingsList();
     }
@@ -264,8 +269,15 @@ public final class CoordinatorNode implements Coordinator {
             throw new UnavailableException("this node's disk hangs, so it lacks the latest changes; ask another");
         }
         String hash = TokenGrant.hash(secret);
+        if (hosting.siteRevocations().bars(hash)) {
+            return Optional.empty();
+        }
         StoredToken known = hosting.token(hash);
         if (known == null) {
+            if (hosting.isAlone()) {
+                throw new UnavailableException(
+                        "this site knows no such token, and cannot ask the data centres; use one from before its line went down");
+            }
             if (!hosting.mayDeny() || hosting.mayBeBehind()) {
                 throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
             }
@@ -278,6 +290,7 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public List<TokenGrant> tokens() {
         return hosting.directory().getTokensList().stream()
+                .filter(token -> !hosting.siteRevocations().bars(token.getHash()))
                 .map(CoordinatorNode::token)
                 .toList();
     }
@@ -289,6 +302,9 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public CompletableFuture<Void> revokeToken(String name, String by) {
+        if (hosting.isAlone()) {
+            return hosting.siteRevocations().revoke(name, by, warrant);
+        }
         return change(CatalogRequest.newBuilder().setBy(by).setRevokeToken(name));
     }
 
@@ -446,7 +462,14 @@ public final class CoordinatorNode implements Coordinator {
                     request.hasApply() || request.hasCheckSite() ? APPLY_LIMIT_US : CATALOG_LIMIT_US,
                     result -> {
                         if (!result.hasCatalog()) {
-                            toFail.completeExceptionally(new UnavailableException(result.getUnavailable()));
+                            toFail.completeExceptionally(
+                                    hosting.isAlone()
+                                            ? new OutOfReachException(
+                                                    hosting.reach().whyHidden(catalog))
+                                            : new UnavailableException(result.getUnavailable()));
+                        } else if (!result.getCatalog().getOutOfReach().isEmpty()) {
+                            toFail.completeExceptionally(
+                                    new OutOfReachException(result.getCatalog().getOutOfReach()));
                         } else if (result.getCatalog().getRevoked()) {
                             toFail.completeExceptionally(new RevokedException());
                         } else if (result.getCatalog().getMistakesCount() > 0) {

@@ -58,6 +58,7 @@ final class Group {
             GuardedTransport transport,
             ReplicaNode replicas,
             NodeHeartbeats peers,
+            SiteReach reach,
             List<String> listed,
             boolean listsTheFirst) {}
 
@@ -105,7 +106,13 @@ final class Group {
         }
         loop.execute(() -> {
             String apart = node.peers.whyApart();
-            if (apart.isEmpty()) {
+            String hidden = node.reach.whyHidden(this);
+            if (apart.isEmpty() && !hidden.isEmpty()) {
+                // A stream asks again as soon as it is answered.
+                loop.after(
+                        question.getShard().hasWatch() ? limitUs : 0,
+                        () -> answer.accept(LeaderCaller.unavailable(hidden)));
+            } else if (apart.isEmpty()) {
                 caller.call(question, limitUs, answer);
             } else {
                 answer.accept(LeaderCaller.unavailable(apart));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
@@ -85,6 +86,10 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
     private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {
         Set<String> known = new TreeSet<>(node.listed());
         known.removeAll(census.own().getRemovedList());
+        // A site has to start again with its line down.
+        if (!group.placement().getSite().isEmpty()) {
+            known.retainAll(Places.nodesAt(census.own(), group.placement().getSite()));
+        }
         List<String> silent = known.stream()
                 .filter(peer ->
                         !peer.equals(node.transport().self()) && !census.kin().containsKey(peer))

@@ -91,6 +91,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final NodeAlarms alarms;
     private final ListedPlaces places;
     private final DiskAlarms disks;
+    private final SiteReach reach;
+    private final SiteRevocations siteRevocations = new SiteRevocations(this);
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final long[] loadByLoop;
@@ -117,6 +119,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
         peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
+        reach = new SiteReach(self(), peers, loop);
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(
@@ -127,6 +130,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                         listener::fatal,
                         settings.sizes()),
                 peers,
+                reach,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
@@ -154,6 +158,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             peers.start();
             alarms.watchReleases();
             disks.watch();
+            siteRevocations.watch();
         };
         if (mark.isOwed(first)) {
             long appliedUs =
@@ -178,6 +183,30 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     NodeAlarms alarms() {
         return alarms;
+    }
+
+    SiteReach reach() {
+        return reach;
+    }
+
+    SiteRevocations siteRevocations() {
+        return siteRevocations;
+    }
+
+    /** Whether this node's site has to do without the catalog. */
+    boolean isAlone() {
+        return siteHiding(Directories.CATALOG) != null;
+    }
+
+    @Override
+    public @Nullable String siteHiding(String name) {
+        Group group = group(name);
+        return group == null ? null : reach.siteHiding(group);
+    }
+
+    @Override
+    public List<String> sitesOutOfReach() {
+        return reach.sitesOutOfReach();
     }
 
     ListedPlaces places() {
@@ -245,7 +274,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     /** Whether a newer directory could exist without this node hearing of it. */
     private boolean mayHaveMissedNews() {
-        return isOutOfTouch() || (peers.isWaking() && directory.getCoordinatorsCount() > 1);
+        return isOutOfTouch() || isAlone() || (peers.isWaking() && directory.getCoordinatorsCount() > 1);
     }
 
     boolean mayLackBuildings() {
@@ -312,6 +341,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             mark.make(this::randomId, peers::announce);
         }
         transport.belongTo(newer.getCluster());
+        reach.follow(newer);
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
         newer.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
@@ -372,7 +402,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                                 own),
                         own,
                         leaders,
-                        resources.background()));
+                        resources.background(),
+                        siteRevocations));
     }
 
     /** The holders, but for those that are dead and being removed, whom nobody should wait for. */

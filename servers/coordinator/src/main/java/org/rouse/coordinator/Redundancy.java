@@ -72,7 +72,9 @@ public final class Redundancy {
                 led.add(voters);
             }
         }
-        changingLeader = !stalled.isEmpty() || leads.values().stream().anyMatch(Lead::getCounting);
+        changingLeader = stalled.stream()
+                        .anyMatch(group -> group.getHoldersList().stream().anyMatch(staying::containsKey))
+                || leads.values().stream().anyMatch(Lead::getCounting);
     }
 
     private static Voters voters(Lead lead, Map<String, Heartbeat> staying) {

@@ -33,11 +33,19 @@ final class ShardService implements ReplicatedService {
     private final Shard shard;
     private final SharedHistory history;
     private final Pulse pulse;
+    private final SiteRevocations revocations;
     private final Loop loop;
     private final Executor background;
 
     /** {@code leadersLoop} is the one that the shard was given for its leader, if any. */
-    ShardService(Shard shard, SharedHistory history, Loop loop, @Nullable Loop leadersLoop, Executor background) {
+    ShardService(
+            Shard shard,
+            SharedHistory history,
+            Loop loop,
+            @Nullable Loop leadersLoop,
+            Executor background,
+            SiteRevocations revocations) {
+        this.revocations = revocations;
         pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         this.history = history;
         this.shard = shard;
@@ -194,6 +202,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void apply(long index, long term, byte[] entry) {
         shard.apply(index, term, entry);
+        revocations.learn(shard.barredTokens());
         history.add(shard.decisionsAfter(history.cursor()));
     }
 
@@ -206,6 +215,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void restore(List<byte[]> snapshot) {
         shard.restore(snapshot);
+        revocations.learn(shard.barredTokens());
         history.add(shard.decisionsAfter(history.cursor()));
     }
 

@@ -68,6 +68,7 @@ final class StatusSurvey {
                         group.name(),
                         group.placement().getSite(),
                         group.placement().getHoldersCount() > group.placement().getWantedCount(),
+                        hosting.siteHiding(group.name()) != null,
                         group.placement().getHoldersList(),
                         reply.hasStatus() ? withClusterAlarms(reply.getStatus()) : null,
                         reply.getUnavailable()));
@@ -99,8 +100,8 @@ final class StatusSurvey {
         Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
         // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
         // So is a newer directory that is on its way.
-        boolean isAboutToChange =
-                redundancy.mayBeChangingLeader() || (!hosting.isCutOff() && hosting.mayLackBuildings());
+        boolean isAboutToChange = redundancy.mayBeChangingLeader()
+                || (!hosting.isCutOff() && !hosting.isAlone() && hosting.mayLackBuildings());
         if (isAboutToChange && hosting.loop().nowUs() < dueUs) {
             hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;

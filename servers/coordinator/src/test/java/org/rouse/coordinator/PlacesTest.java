@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Recall;
 import org.rouse.site.Place;
+import org.rouse.site.SiteFiles;
 
 class PlacesTest {
     private static final List<String> THREE_ROOMS = List.of("/east", "/east", "/west", "/west", "/cellar", "/cellar");
@@ -93,6 +95,19 @@ class PlacesTest {
         }
         assertThat(operator.history(1, "b3", Recall.newBuilder().setLimit(1000)))
                 .isEqualTo(keys);
+    }
+
+    @Test
+    void aFormerBuildingThatStillIssuesACellsEpochsStaysAtTheCellsSite() {
+        Function<String, SiteFiles> named = name -> Sites.kept(
+                Sites.of("old/gw,", name + "/lamp,old/gw,10,yes", name + "/lamp,level,actuator,number,0,100,0", ""),
+                name + ",north,");
+        TestOperator operator = new TestOperator(TWO_SITES, named.apply("old"));
+        operator.apply(1, named.apply("new"));
+        operator.waitS(15);
+
+        assertThat(operator.cluster.node(1).membersOf("old"))
+                .containsExactlyInAnyOrder("coordinator-4", "coordinator-5", "coordinator-6");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BarredToken;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.FromGateway;
@@ -121,6 +122,11 @@ public final class Shard implements Replica.Machine {
     /** The version of the site that is committed here. */
     public long installedVersion() {
         return installedPlan().getVersion();
+    }
+
+    /** The tokens that this replica knows to have been revoked at its site alone. */
+    public List<BarredToken> barredTokens() {
+        return ledger.state().tokens().getBarredList();
     }
 
     public BuildingPlan installedPlan() {

@@ -293,6 +293,8 @@ final class ShardLeader {
             reply.accept(refusal);
         } else if (request.hasRoll()) {
             warrants.follow(request.getRoll(), submissions, reply);
+        } else if (request.hasBar()) {
+            warrants.bar(request.getBar().getBarredList(), submissions, reply);
         } else if (request.hasStatus()) {
             health.status(status -> reply.accept(ShardReply.newBuilder()
                     .setStatus(status.setLeader(transport.self()))

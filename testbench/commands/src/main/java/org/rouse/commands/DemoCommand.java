@@ -19,6 +19,11 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "N", description = "Stop after this long, instead of at Ctrl-C.")
     private @Nullable Integer seconds;
 
+    @Option(
+            names = "--sites",
+            description = "Keep each building at a site of its own, and take one site's line down now and then.")
+    private boolean sites;
+
     @Mixin
     @SuppressWarnings("NullAway.Init")
     private Output output;
@@ -30,6 +35,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
         Demo.run(
                 seconds == null ? UNTIL_STOPPED : Duration.ofSeconds(seconds),
+                sites,
                 line -> output.result(Map.of("text", line), () -> line));
         return Exit.FINE;
     }

@@ -48,8 +48,11 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--buildings", paramLabel = "N", description = "Else in proportion to the cells.")
     private int buildings;
 
- @Option(names = "--sites", paramLabel = "N", description = "A health system's hospitals. Else in proportion to the cells.")
- private int sites;
+    @Option(
+            names = "--sites",
+            paramLabel = "N",
+            description = "A health system's hospitals. Else in proportion to the cells.")
+    private int sites;
 
     @Option(
             names = "--load",
@@ -133,7 +136,9 @@ public final class GenerateCommand implements Callable<Integer> {
         Recipe recipe = new Recipe(
                 workload,
                 Objects.requireNonNullElse(cells, workload.defaultCells()),
-                buildings, sites, load,
+                buildings,
+                sites,
+                load,
                 Objects.requireNonNullElse(seconds, workload.defaultSeconds()),
                 surge == null ? null : surge(surge),
                 fault,

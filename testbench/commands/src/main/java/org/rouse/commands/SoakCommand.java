@@ -53,8 +53,10 @@ public final class SoakCommand implements Callable<Integer> {
             description = "Play histories of one room under outages, which try when rules fire and what they record.")
     private boolean rooms;
 
- @Option(names = "--sites", description = "Play small health systems that lose lines, machine rooms and a site's power.")
- private boolean sites;
+    @Option(
+            names = "--sites",
+            description = "Play small health systems that lose lines, machine rooms and a site's power.")
+    private boolean sites;
 
     @Mixin
     private Output output;
@@ -78,8 +80,10 @@ public final class SoakCommand implements Callable<Integer> {
         if (rooms && (rough || skipRough)) {
             throw Exit.badInput("--rooms has no rough seeds; leave out --rough and --skip-rough");
         }
-        if (sites && (rooms || wired || rough || skipRough)) { throw Exit.badInput("--sites plays seeds of its own; leave out the other kinds"); }
-if (out != null) {
+        if (sites && (rooms || wired || rough || skipRough)) {
+            throw Exit.badInput("--sites plays seeds of its own; leave out the other kinds");
+        }
+        if (out != null) {
             return playOne(out);
         }
         // Thousands of simulated nodes would bury the failures under their elections.
@@ -100,7 +104,9 @@ if (out != null) {
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
                                         + totals.failed().get(0)
-                                        + (rough ? " --rough" : wired ? " --wired" : rooms ? " --rooms" : sites ? " --sites" : "")
+                                        + (rough
+                                                ? " --rough"
+                                                : wired ? " --wired" : rooms ? " --rooms" : sites ? " --sites" : "")
                                         + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
@@ -115,8 +121,10 @@ if (out != null) {
     }
 
     private Soak.Verdict play(long seed, @Nullable Path folder) {
-        if (sites) { return Soak.runSites(seed, folder); }
-if (rooms) {
+        if (sites) {
+            return Soak.runSites(seed, folder);
+        }
+        if (rooms) {
             return Soak.runRoom(seed, folder);
         }
         return wired ? WiredSoak.run(seed, folder) : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);

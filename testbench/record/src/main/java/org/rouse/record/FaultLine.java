@@ -12,8 +12,8 @@ public record FaultLine(long atUs, boolean healed, String action, Target target,
         COORDINATOR,
         GATEWAY,
         DEVICE,
-/** Its only action is "cut". Its name is that of a site, or of a building that the data centres keep. */
-LINE,
+        /** Its only action is "cut". Its name is that of a site, or of a building that the data centres keep. */
+        LINE,
         /** Its only action is "pause", from an operator's order until the building has resumed. */
         BUILDING,
         /** Its actions are "edit", while a new text is on its way to the rule's shard, and "disable". */

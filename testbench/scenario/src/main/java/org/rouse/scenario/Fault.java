@@ -1,9 +1,9 @@
 package org.rouse.scenario;
 
-import org.rouse.site.Place;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.rouse.site.Place;
 
 /** One planned fault. It strikes once, and is undone after {@code lasts}, or never if that is null. */
 public record Fault(
@@ -62,15 +62,15 @@ public record Fault(
     public record AllCoordinators() implements Target {}
 
     /** The coordinators in one machine room. */
- public record Room(Place place) implements Target {}
+    public record Room(Place place) implements Target {}
 
- /** The coordinators of one site. */
- public record WholeSite(String name) implements Target {}
+    /** The coordinators of one site. */
+    public record WholeSite(String name) implements Target {}
 
- /** The line of a site, or of a building that the data centres keep. */
- public record SiteLine(String name) implements Target {}
+    /** The line of a site, or of a building that the data centres keep. */
+    public record SiteLine(String name) implements Target {}
 
- /** One gateway, or for a jam its cell. */
+    /** One gateway, or for a jam its cell. */
     public record Gateway(String name) implements Target {}
 
     /** The devices that a name or glob matches; see {@link Scenario#devices}. */

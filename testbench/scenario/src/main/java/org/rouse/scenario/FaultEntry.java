@@ -1,7 +1,5 @@
 package org.rouse.scenario;
 
-import org.rouse.site.Place;
-import java.util.stream.Stream;
 import static org.rouse.scenario.Fault.Action.CUT;
 import static org.rouse.scenario.Fault.Action.ISOLATE;
 import static org.rouse.scenario.Fault.Action.JAM;
@@ -17,10 +15,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.site.BadCell;
+import org.rouse.site.Place;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteGateway;
@@ -31,9 +31,10 @@ final class FaultEntry {
     private final FileMapping fields;
     private final @Nullable Site site;
     private final int coordinators;
-private final List<Place> places;
+    private final List<Place> places;
 
-    FaultEntry(FileMapping fields, @Nullable Site site, int coordinators, List<Place> places) { this.places = places;
+    FaultEntry(FileMapping fields, @Nullable Site site, int coordinators, List<Place> places) {
+        this.places = places;
         this.fields = fields;
         this.site = site;
         this.coordinators = coordinators;
@@ -73,10 +74,13 @@ private final List<Place> places;
             return "leader " + leader.building();
         } else if (target instanceof Fault.Follower follower) {
             return "follower " + follower.building();
-        } else if (target instanceof Fault.Room room) { return "room " + name(room.place());
- } else if (target instanceof Fault.WholeSite whole) { return "site " + whole.name();
- } else if (target instanceof Fault.SiteLine line) { return "line " + line.name();
- } else if (target instanceof Fault.Gateway gateway) {
+        } else if (target instanceof Fault.Room room) {
+            return "room " + name(room.place());
+        } else if (target instanceof Fault.WholeSite whole) {
+            return "site " + whole.name();
+        } else if (target instanceof Fault.SiteLine line) {
+            return "line " + line.name();
+        } else if (target instanceof Fault.Gateway gateway) {
             return "gateway " + gateway.name();
         } else if (target instanceof Fault.Devices devices) {
             return "device " + devices.glob();
@@ -123,26 +127,43 @@ private final List<Place> places;
                         .map(SiteGateway::name)
                         .toList()));
             case "device" -> devices(words[1]);
- case "room" -> room(words[1]);
- case "site" -> new Fault.WholeSite(known("site", words[1], any -> places.stream().map(Place::site).toList()));
- case "line" -> new Fault.SiteLine(known("site, or building that the data centres keep,", words[1], this::lines));
+            case "room" -> room(words[1]);
+            case "site" ->
+                new Fault.WholeSite(known("site", words[1], any -> places.stream()
+                        .map(Place::site)
+                        .toList()));
+            case "line" ->
+                new Fault.SiteLine(known("site, or building that the data centres keep,", words[1], this::lines));
             default ->
-                throw new BadCell("is not one of `coordinator N`, `leader BUILDING`, `follower BUILDING`,"
-                        + " `coordinators`, `room NAME`, `room SITE/NAME`, `site NAME`, `line NAME`, `gateway NAME` and `device NAME`");
+                throw new BadCell(
+                        "is not one of `coordinator N`, `leader BUILDING`, `follower BUILDING`,"
+                                + " `coordinators`, `room NAME`, `room SITE/NAME`, `site NAME`, `line NAME`, `gateway NAME` and `device NAME`");
         };
     }
 
     private Fault.Room room(String name) {
- List<Place> rooms = places.stream().filter(place -> !place.room().isEmpty()).toList();
- return new Fault.Room(rooms.stream().filter(room -> name(room).equals(name)).findFirst().orElseThrow(
-   () -> new BadCell("names no room of places" + Names.suggestion(name, rooms.stream().map(FaultEntry::name).toList())))); }
+        List<Place> rooms =
+                places.stream().filter(place -> !place.room().isEmpty()).toList();
+        return new Fault.Room(rooms.stream()
+                .filter(room -> name(room).equals(name))
+                .findFirst()
+                .orElseThrow(() -> new BadCell("names no room of places"
+                        + Names.suggestion(
+                                name, rooms.stream().map(FaultEntry::name).toList()))));
+    }
 
- private static String name(Place room) { return room.site().isEmpty() ? room.room() : room.site() + "/" + room.room(); }
+    private static String name(Place room) {
+        return room.site().isEmpty() ? room.room() : room.site() + "/" + room.room();
+    }
 
- private List<String> lines(Site of) {
- return Stream.concat(places.stream().map(Place::site), of.buildings().stream().map(building -> Wan.lineOf(of, building))).toList(); }
+    private List<String> lines(Site of) {
+        return Stream.concat(
+                        places.stream().map(Place::site),
+                        of.buildings().stream().map(building -> Wan.lineOf(of, building)))
+                .toList();
+    }
 
- private Fault.Devices devices(String glob) {
+    private Fault.Devices devices(String glob) {
         if (site != null && Scenario.matching(site, glob).isEmpty()) {
             List<String> names = site.devices().stream().map(SiteDevice::name).toList();
             throw new BadCell("matches no device" + Names.suggestion(glob, names));
@@ -152,14 +173,17 @@ private final List<Place> places;
 
     private String known(String kind, String name, Function<Site, Collection<String>> names) {
         if (site != null && !names.apply(site).contains(name)) {
-            throw new BadCell("names no " + kind + (kind.startsWith("site") ? " of the scenario" : " of the site") + Names.suggestion(name, names.apply(site)));
+            throw new BadCell("names no " + kind + (kind.startsWith("site") ? " of the scenario" : " of the site")
+                    + Names.suggestion(name, names.apply(site)));
         }
         return name;
     }
 
     private static List<Fault.Action> actionsOn(Fault.Target target) {
-        if (target instanceof Fault.SiteLine) { return List.of(CUT); }
-if (target instanceof Fault.Gateway) {
+        if (target instanceof Fault.SiteLine) {
+            return List.of(CUT);
+        }
+        if (target instanceof Fault.Gateway) {
             return List.of(KILL, PAUSE, ISOLATE, JAM);
         }
         return target instanceof Fault.Devices

@@ -1,14 +1,15 @@
 package org.rouse.scenario;
 
 import java.util.ArrayList;
-import org.rouse.site.BadCell;
 import java.util.Collections;
 import java.util.List;
-import org.rouse.rules.Names;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Names;
+import org.rouse.site.BadCell;
 import org.rouse.site.Place;
 import org.rouse.site.Residence;
 import org.rouse.site.Site;
+
 /** Reads and writes the {@code places} list. Each item stands for the next few coordinators. */
 final class PlaceEntries {
     private PlaceEntries() {}
@@ -17,17 +18,23 @@ final class PlaceEntries {
         List<Place> places = new ArrayList<>();
         for (FileMapping entry : settings.items("places")) {
             entry.allowOnly(List.of("site", "room", "coordinators"));
-            Place place = new Place(entry.optional("site", PlaceEntries::name, ""), entry.optional("room", PlaceEntries::name, ""));
-            places.addAll(Collections.nCopies(entry.optional("coordinators", text -> (int) FileMapping.whole(text, 1, most), 1), place));
+            Place place = new Place(
+                    entry.optional("site", PlaceEntries::name, ""), entry.optional("room", PlaceEntries::name, ""));
+            places.addAll(Collections.nCopies(
+                    entry.optional("coordinators", text -> (int) FileMapping.whole(text, 1, most), 1), place));
             if (places.size() > most) {
                 entry.complain("a scenario has at most " + most + " coordinators");
                 break;
             }
         }
         if (site != null) {
-            site.residences().values().stream().map(Residence::site).distinct()
-                    .filter(name -> !name.isEmpty() && places.stream().noneMatch(place -> place.site().equals(name)))
-                    .forEach(name -> settings.complain("places", "has no coordinator at " + Names.quoted(name) + ", which buildings.csv names"));
+            site.residences().values().stream()
+                    .map(Residence::site)
+                    .distinct()
+                    .filter(name -> !name.isEmpty()
+                            && places.stream().noneMatch(place -> place.site().equals(name)))
+                    .forEach(name -> settings.complain(
+                            "places", "has no coordinator at " + Names.quoted(name) + ", which buildings.csv names"));
         }
         return places;
     }
@@ -39,7 +46,8 @@ final class PlaceEntries {
             Place place = places.get(index);
             count++;
             if (index + 1 == places.size() || !places.get(index + 1).equals(place)) {
-                lines.add("  - {" + field("site", place.site()) + field("room", place.room()) + "coordinators: " + count + "}");
+                lines.add("  - {" + field("site", place.site()) + field("room", place.room()) + "coordinators: " + count
+                        + "}");
                 count = 0;
             }
         }

@@ -1,9 +1,9 @@
 package org.rouse.scenario;
 
-import org.rouse.site.Place;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.rouse.site.Place;
 
 /**
  * What scenario.yaml says.
@@ -19,7 +19,9 @@ public record Settings(
         int replicas,
         Instant start,
         Radio radio,
-        Wire wire, Geography geography, List<Fault> faults) {
+        Wire wire,
+        Geography geography,
+        List<Fault> faults) {
     public static final Duration SETTLING = Duration.ofSeconds(60);
 
     /** A Monday morning. */
@@ -65,18 +67,19 @@ public record Settings(
     }
 
     /**
- * Where the nodes stand.
- *
- * @param places of the coordinators in order, or empty if none has one
- * @param lineDelay each way, between the data centres and a site, or a gateway of a building that they keep
- */
- public record Geography(List<Place> places, Duration lineDelay) {
-  public static final Geography FLAT = new Geography(List.of(), Duration.ZERO);
- }
+     * Where the nodes stand.
+     *
+     * @param places of the coordinators in order, or empty if none has one
+     * @param lineDelay each way, between the data centres and a site, or a gateway of a building that they keep
+     */
+    public record Geography(List<Place> places, Duration lineDelay) {
+        public static final Geography FLAT = new Geography(List.of(), Duration.ZERO);
+    }
 
- /** Three coordinators, the default radio and no faults. */
+    /** Three coordinators, the default radio and no faults. */
     public static Settings of(long seed, Duration warmup, Duration duration) {
-        return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, Wire.PERFECT, Geography.FLAT, List.of());
+        return new Settings(
+                seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, Wire.PERFECT, Geography.FLAT, List.of());
     }
 
     public Settings withSeed(long newSeed) {
@@ -88,7 +91,8 @@ public record Settings(
     }
 
     public Settings withCluster(int newCoordinators, int newReplicas) {
-        return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, geography, faults);
+        return new Settings(
+                seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, geography, faults);
     }
 
     public Settings withRadio(Radio newRadio) {
@@ -100,10 +104,11 @@ public record Settings(
     }
 
     public Settings withGeography(Geography newer) {
- int count = newer.places().isEmpty() ? coordinators : newer.places().size();
- return new Settings(seed, warmup, duration, count, replicas, start, radio, wire, newer, faults); }
+        int count = newer.places().isEmpty() ? coordinators : newer.places().size();
+        return new Settings(seed, warmup, duration, count, replicas, start, radio, wire, newer, faults);
+    }
 
- public Settings withFaults(List<Fault> newFaults) {
+    public Settings withFaults(List<Fault> newFaults) {
         return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, geography, newFaults);
     }
 }

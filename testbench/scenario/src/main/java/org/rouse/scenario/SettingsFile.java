@@ -1,6 +1,5 @@
 package org.rouse.scenario;
 
-import org.rouse.site.Place;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
@@ -19,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.site.BadCell;
 import org.rouse.site.Mistake;
+import org.rouse.site.Place;
 import org.rouse.site.Site;
 import org.rouse.site.WrittenDurations;
 
@@ -40,7 +40,10 @@ final class SettingsFile {
             "duplicate",
             "reorder",
             "wire_delay",
-            "wire_loss", "line_delay", "places", "faults");
+            "wire_loss",
+            "line_delay",
+            "places",
+            "faults");
 
     private SettingsFile() {}
 
@@ -78,9 +81,11 @@ final class SettingsFile {
             lines.add("wire_delay: " + print(settings.wire().delay()));
             lines.add("wire_loss: " + BigDecimal.valueOf(settings.wire().loss()).toPlainString());
         }
-        if (!settings.geography().lineDelay().isZero()) { lines.add("line_delay: " + print(settings.geography().lineDelay())); }
- lines.addAll(PlaceEntries.print(settings.geography().places()));
- if (!settings.faults().isEmpty()) {
+        if (!settings.geography().lineDelay().isZero()) {
+            lines.add("line_delay: " + print(settings.geography().lineDelay()));
+        }
+        lines.addAll(PlaceEntries.print(settings.geography().places()));
+        if (!settings.faults().isEmpty()) {
             lines.add("faults:");
             settings.faults().forEach(fault -> lines.add("  - " + FaultEntry.print(fault)));
         }
@@ -102,9 +107,15 @@ final class SettingsFile {
         }
         int replicas = fields.optional("replicas", SettingsFile::replicas, 3);
         List<Place> places = PlaceEntries.read(fields, site, MOST_COORDINATORS);
- int coordinators = fields.optional("coordinators", text -> (int) FileMapping.whole(text, 3, MOST_COORDINATORS), places.isEmpty() ? replicas : places.size());
- if (!places.isEmpty() && coordinators != places.size()) { fields.complain("coordinators", "differs from the " + places.size() + " of places; leave it out"); }
- Settings.Geography geography = new Settings.Geography(places, fields.optional("line_delay", WrittenDurations::ofField, Duration.ZERO));
+        int coordinators = fields.optional(
+                "coordinators",
+                text -> (int) FileMapping.whole(text, 3, MOST_COORDINATORS),
+                places.isEmpty() ? replicas : places.size());
+        if (!places.isEmpty() && coordinators != places.size()) {
+            fields.complain("coordinators", "differs from the " + places.size() + " of places; leave it out");
+        }
+        Settings.Geography geography =
+                new Settings.Geography(places, fields.optional("line_delay", WrittenDurations::ofField, Duration.ZERO));
         if (coordinators < replicas) {
             fields.complain("replicas", "is more than the " + coordinators + " coordinators; add coordinators");
         }

@@ -1,7 +1,7 @@
 package org.rouse.scenario;
 
-import java.util.Collection;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +9,7 @@ import java.util.Map;
 import org.rouse.rules.Names;
 import org.rouse.site.Place;
 import org.rouse.site.Site;
+
 /**
  * A scenario's wired network. The data centres are its hub, and each site, and each building that they keep, is behind a line.
  *
@@ -27,7 +28,8 @@ public record Wan(Map<String, Place> places, Map<String, String> lines, Settings
         places.forEach((node, place) -> lines.put(node, place.site()));
         Site site = scenario.site();
         site.devices().forEach(device -> lines.computeIfAbsent(device.cell(), cell -> lineOf(site, device.building())));
-        site.gateways().forEach(spare -> lines.computeIfAbsent(spare.name(), name -> lineOf(site, Names.building(name))));
+        site.gateways()
+                .forEach(spare -> lines.computeIfAbsent(spare.name(), name -> lineOf(site, Names.building(name))));
         return new Wan(places, lines, settings.wire(), settings.geography().lineDelay());
     }
 
@@ -50,12 +52,17 @@ public record Wan(Map<String, Place> places, Map<String, String> lines, Settings
     }
 
     public boolean joins(String one, String other, Collection<String> linesDown) {
-        return linesDown.isEmpty() || lineOf(one).equals(lineOf(other)) || !(linesDown.contains(lineOf(one)) || linesDown.contains(lineOf(other)));
+        return linesDown.isEmpty()
+                || lineOf(one).equals(lineOf(other))
+                || !(linesDown.contains(lineOf(one)) || linesDown.contains(lineOf(other)));
     }
 
     public Settings.Wire between(String one, String other) {
         if (!lineOf(one).equals(lineOf(other))) {
-            return new Settings.Wire(lineDelay.multipliedBy(lineOf(one).isEmpty() || lineOf(other).isEmpty() ? 1 : 2), 0);
+            return new Settings.Wire(
+                    lineDelay.multipliedBy(
+                            lineOf(one).isEmpty() || lineOf(other).isEmpty() ? 1 : 2),
+                    0);
         }
         Place place = places.getOrDefault(one, Place.UNSTATED);
         boolean shareARoom = !place.room().isEmpty() && place.equals(places.get(other));

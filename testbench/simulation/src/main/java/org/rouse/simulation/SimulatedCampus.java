@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.scenario.Wan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +47,7 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
+import org.rouse.scenario.Wan;
 import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.RecordingListener;
@@ -111,8 +111,7 @@ public final class SimulatedCampus implements Cluster {
         this.recorder = recorder;
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         random.nextBytes(campusSecret);
-        this.network =
-                new SimulatedNetwork(clock, random.split(), Wan.of(scenario));
+        this.network = new SimulatedNetwork(clock, random.split(), Wan.of(scenario));
         buildCells(random.split(), recorder, locks, flash);
         buildCoordinators(random.split(), sizes, recorder, decisions);
         buildGateways(random.split(), protocol);
@@ -139,8 +138,9 @@ public final class SimulatedCampus implements Cluster {
         List<String> names = IntStream.rangeClosed(1, scenario.settings().coordinators())
                 .mapToObj(Play::coordinator)
                 .toList();
-        NodeSettings settings =
-                new NodeSettings(names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes).withPlaces(Wan.of(scenario).places());
+        NodeSettings settings = new NodeSettings(
+                        names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes)
+                .withPlaces(Wan.of(scenario).places());
         for (String name : names) {
             coordinators.put(
                     name,
@@ -290,8 +290,11 @@ public final class SimulatedCampus implements Cluster {
 
     @Override
     public void fault(FaultLine.Target target, String name, Fault.Action action, boolean begins) {
-        if (target == FaultLine.Target.LINE) { network.cutLine(name, begins); return; }
-if (target == FaultLine.Target.DEVICE) {
+        if (target == FaultLine.Target.LINE) {
+            network.cutLine(name, begins);
+            return;
+        }
+        if (target == FaultLine.Target.DEVICE) {
             cellOf(name).devices().fault(name, action, begins);
             return;
         }

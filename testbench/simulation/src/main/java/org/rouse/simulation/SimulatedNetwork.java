@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.scenario.Wan;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.random.RandomGenerator;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
-import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
 import org.rouse.simulation.play.WireConnection;
 
 /** The campus's wired network. Messages between two nodes keep their order, and die with the connection. */
@@ -32,7 +31,7 @@ public final class SimulatedNetwork {
     private final Map<String, Long> delaysUs = new HashMap<>();
     private final Set<String> cutFromGateways = new HashSet<>();
     private final Set<String> linesDown = new HashSet<>();
-private final Wan wan;
+    private final Wan wan;
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
     private Meddler meddler = Meddler.NONE;
@@ -52,7 +51,8 @@ private final Wan wan;
         List<Long> delaysUs(String from, String to, String mailbox, byte[] message);
     }
 
-    SimulatedNetwork(VirtualClock clock, RandomGenerator random, Wan wan) { this.wan = wan;
+    SimulatedNetwork(VirtualClock clock, RandomGenerator random, Wan wan) {
+        this.wan = wan;
         this.clock = clock;
         this.random = random;
     }
@@ -89,9 +89,11 @@ private final Wan wan;
         set(cutFromGateways, coordinator, begins);
     }
 
-    void cutLine(String line, boolean begins) { set(linesDown, line, begins); }
+    void cutLine(String line, boolean begins) {
+        set(linesDown, line, begins);
+    }
 
-boolean isIsolated(String node) {
+    boolean isIsolated(String node) {
         return isolated.contains(node);
     }
 
@@ -110,7 +112,10 @@ boolean isIsolated(String node) {
         }
     }
 
-    private boolean carries(String from, String to) { if (!wan.joins(from, to, linesDown)) { return false; }
+    private boolean carries(String from, String to) {
+        if (!wan.joins(from, to, linesDown)) {
+            return false;
+        }
         return (isolated.isEmpty() && cut.isEmpty() && cutFromGateways.isEmpty())
                 || from.equals(to)
                 || !(shuns(from, to) || shuns(to, from) || cut.contains(new Route(from, to)));
@@ -186,7 +191,9 @@ boolean isIsolated(String node) {
         }
 
         private long overWireUs(String node) {
-            return connections.computeIfAbsent(node, unused -> new WireConnection(wan.between(name, node))).arrivalUs(clock.nowUs(), random);
+            return connections
+                    .computeIfAbsent(node, unused -> new WireConnection(wan.between(name, node)))
+                    .arrivalUs(clock.nowUs(), random);
         }
 
         private void receive(String from, String mailbox, byte[] message) {

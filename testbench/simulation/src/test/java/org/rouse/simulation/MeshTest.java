@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.scenario.Wan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.platform.mesh.Mesh;
-import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
 
 class MeshTest {
     private static final String GATEWAY = "b1/gw";
@@ -19,8 +18,7 @@ class MeshTest {
     private static final String RELAY = "coordinator-2";
 
     private final VirtualClock clock = new VirtualClock(0);
-    private final SimulatedNetwork network =
-            new SimulatedNetwork(clock, new SplittableRandom(1), Wan.flat());
+    private final SimulatedNetwork network = new SimulatedNetwork(clock, new SplittableRandom(1), Wan.flat());
     private final Transport gateway = start(GATEWAY);
     private final Transport leader = start(LEADER);
     private final Transport relay = start(RELAY);

@@ -35,7 +35,7 @@ class DailyWorkTest {
     @Timeout(300)
     void startTheDemo() throws InterruptedException {
         var running = demo.submit(() -> {
-            Demo.run(Duration.ofMinutes(10), printed::add);
+            Demo.run(Duration.ofMinutes(10), false, printed::add);
             return true;
         });
         while (!running.isDone() && !String.join("\n", printed).contains("COMMITS purge")) {

@@ -1,6 +1,7 @@
 package org.rouse.client;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,7 +22,8 @@ public final class AlarmWatch {
         hasSeenALeader |= leaderless.size() < status.buildings().size();
         Map<String, OpenAlarm> open = new LinkedHashMap<>(OpenAlarm.of(status));
         shown.forEach((key, earlier) -> {
-            if (leaderless.contains(earlier.building())) {
+            if (leaderless.contains(earlier.building())
+                    && !List.of(OpenAlarm.LEADERLESS, OpenAlarm.OUT_OF_REACH).contains(earlier.kind())) {
                 open.putIfAbsent(key, earlier);
             }
         });

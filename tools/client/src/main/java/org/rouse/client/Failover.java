@@ -5,10 +5,12 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -154,6 +156,7 @@ final class Failover {
         Duration allowed = patience;
         long pauseMs = FIRST_PAUSE_MS;
         RejectedException doubted = null;
+        Set<String> outOfReach = new LinkedHashSet<>();
         boolean mayHaveRun = false;
         String trouble = "";
         // The last server to be asked may be the one that knows least.
@@ -178,6 +181,10 @@ final class Failover {
                 } else {
                     mayHaveRun = true;
                     excuses.put(server, String.valueOf(rejected.getMessage()));
+                    // Another may be on the other side of the line, but one that says the same is not.
+                    if (rejected.isOutOfReach() && !outOfReach.add(String.valueOf(rejected.getMessage()))) {
+                        throw new NoAnswerException(String.valueOf(rejected.getMessage()));
+                    }
                 }
             } catch (ConnectException | SSLHandshakeException neverSent) {
                 trouble = mayHaveRun ? trouble : server + ": " + neverSent.getMessage();
@@ -189,6 +196,9 @@ final class Failover {
                 allowed = patience.plus(work);
             }
             if (tried % servers.size() == 0) {
+                if (!outOfReach.isEmpty()) {
+                    throw new NoAnswerException(String.join("\n", outOfReach));
+                }
                 // If an earlier try may have run, a rejection now says nothing of its outcome.
                 if (doubted != null && !mayHaveRun) {
                     throw doubted;

@@ -3,6 +3,7 @@ package org.rouse.client;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,11 @@ public record OpenAlarm(
         @Nullable String acknowledgedBy,
         @Nullable String acknowledgedAt) {
     public static final String LEADERLESS = "leaderless";
+    public static final String OUT_OF_REACH = "out-of-reach";
 
     /** Each of these stands for all the alarms of a building or cell. */
     private static final Set<String> WIDE_KINDS =
-            Set.of(LEADERLESS, "halted", "paused", "unserved", "radio", "unheard");
+            Set.of(LEADERLESS, OUT_OF_REACH, "halted", "paused", "unserved", "radio", "unheard");
 
     /** The order for a list that may be cut short: the widest, then those that nobody has acknowledged, and the newest first. */
     public static final Comparator<OpenAlarm> MOST_URGENT_FIRST = Comparator.comparing(
@@ -60,6 +62,16 @@ public record OpenAlarm(
 
     private static Stream<OpenAlarm> of(Status.Building building) {
         String name = building.name();
+        if (building.leader() == null && building.outOfReach()) {
+            return Stream.of(new OpenAlarm(
+                    null,
+                    name,
+                    OUT_OF_REACH,
+                    Objects.requireNonNullElse(building.site(), "data-centres"),
+                    "none of its coordinators can be reached, so its buildings and their alarms cannot be seen from here",
+                    null,
+                    1));
+        }
         if (building.leader() == null) {
             return Stream.of(
                     new OpenAlarm(null, name, LEADERLESS, name, String.valueOf(building.waitingFor()), null, 1));

@@ -68,9 +68,9 @@ final class Server {
         try (InputStream explanation = http.getErrorStream()) {
             problem = Json.read(explanation == null ? new byte[0] : explanation.readAllBytes(), Problem.class);
         } catch (IOException notOurs) {
-            problem = new Problem("the answer was HTTP " + status + ", and not Rouse's", List.of());
+            problem = new Problem(null, "the answer was HTTP " + status + ", and not Rouse's", List.of());
         }
-        throw new RejectedException(status, problem.message(), problem.mistakes());
+        throw new RejectedException(status, problem.error(), problem.message(), problem.mistakes());
     }
 
     @Override
@@ -102,5 +102,5 @@ final class Server {
         }
     }
 
-    private record Problem(String message, List<String> mistakes) {}
+    private record Problem(@Nullable String error, String message, List<String> mistakes) {}
 }

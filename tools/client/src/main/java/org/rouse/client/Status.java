@@ -3,6 +3,8 @@ package org.rouse.client;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,24 @@ public record Status(
         List<Building> buildings,
         @Nullable List<String> formerBuildings) {
 
-    /** The buildings of the site, and those that only an earlier site had. */
+    /** The buildings of the site, and those that only an earlier site had, but for any that are out of reach. */
     public List<String> buildingsWithHistory() {
+        Set<String> hidden = buildings.stream()
+                .filter(Building::outOfReach)
+                .map(Building::name)
+                .collect(Collectors.toSet());
         return Stream.concat(
                         buildings.stream().map(Building::name),
                         formerBuildings == null ? Stream.empty() : formerBuildings.stream())
                 .distinct()
+                .filter(name -> !hidden.contains(name))
                 .toList();
     }
 
     /** Whether no other coordinator could have more to say. */
     boolean isWhole() {
-        return catalogLeader != null && leaderless() == 0;
+        return catalogLeader != null
+                && buildings.stream().allMatch(building -> building.leader != null || building.outOfReach);
     }
 
     /** The better informed of the two, with the buildings that only the other could reach. */
@@ -95,6 +103,7 @@ public record Status(
             String name,
             @Nullable String site,
             boolean moving,
+            boolean outOfReach,
             List<String> members,
             @Nullable String leader,
             @Nullable String waitingFor,

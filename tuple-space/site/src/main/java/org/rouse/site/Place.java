@@ -1,5 +1,8 @@
 package org.rouse.site;
 
+import java.util.Collection;
+import java.util.stream.Collectors;
+
 /**
  * Where a coordinator stands.
  *
@@ -9,6 +12,10 @@ package org.rouse.site;
 public record Place(String site, String room) {
     public static final String DATA_CENTRES = "";
     public static final Place UNSTATED = new Place(DATA_CENTRES, "");
+
+    public static String describe(Collection<String> sites) {
+        return sites.stream().map(Place::describe).collect(Collectors.joining(" and "));
+    }
 
     /** A site as a sentence names it. */
     public static String describe(String site) {

@@ -6,13 +6,14 @@ import {steady, table} from './table.js';
 
 const MOST_ROWS = 200;
 const TO_LEAVE_THE_PAGE_MS = 5000;
+const UNSEEN = 'none of its coordinators can be reached, so its buildings and their alarms cannot be seen from here';
 /** The alarms that this tab is acknowledging, or just has. A restore can open one again under its id. */
 const taken = new Set();
 /** Those for which the cluster has said that it is done. */
 const confirmed = new Set();
 
 /** Each of these stands for all the alarms of a building or cell. */
-const WIDE_KINDS = ['leaderless', 'halted', 'paused', 'unserved', 'radio', 'unheard'];
+const WIDE_KINDS = ['leaderless', 'out-of-reach', 'halted', 'paused', 'unserved', 'radio', 'unheard'];
 
 const idOf = ({building, id}) => `${building}:${id}`;
 const keyOf = alarm => alarm.id && !alarm.clears_itself ? idOf(alarm)
@@ -29,8 +30,9 @@ const onThePage = found => [...found].sort((one, other) => byUrgency(one, other)
 /** A cell that spans buildings is one alarm. */
 export function openAlarms(status) {
   const alarms = new Map();
-  for (const {name, leader, waiting_for: text, alarms: own} of status.buildings) {
-    const leaderless = {kind: 'leaderless', subject: name, text, since: null, id: null, count: 1};
+  for (const {name, leader, site, out_of_reach: isFar, waiting_for: text, alarms: own} of status.buildings) {
+    const cause = isFar ? {kind: 'out-of-reach', subject: site ?? 'data-centres', text: UNSEEN} : {kind: 'leaderless', subject: name, text};
+    const leaderless = {...cause, since: null, id: null, count: 1};
     for (const alarm of leader === null ? [leaderless] : own) {
       const placed = {...alarm, building: name};
       const known = alarms.get(keyOf(placed));

@@ -28,10 +28,13 @@ let turn = 0;
 let troubleStaysUntilMs = 0;
 let zoneName = null;
 let isCutOff = false;
+/** The sites that this coordinator cannot reach, as a sentence names them. */
+let unseen = [];
 
 function say(trouble, stayMs = 0) {
   if (trouble || performance.now() > troubleStaysUntilMs) {
-    const words = trouble || (isCutOff && [CUT_OFF, otherConsoles()]);
+    const words = trouble || (isCutOff && [CUT_OFF, otherConsoles()])
+      || (unseen.length > 0 && `This coordinator cannot reach ${unseen.join(', ')}. What is kept there is left out.`);
     update(the('#trouble'), tag('p', {}, words));
     the('#trouble').hidden = !words;
     troubleStaysUntilMs = performance.now() + stayMs;
@@ -115,6 +118,7 @@ function showStatus(status) {
   zoneName = useZone(status.buildings.find(building => building.time_zone)?.time_zone ?? zoneName ?? 'UTC');
   the('#node').textContent = `${status.node} · site version ${status.site_version} · times in ${zoneName}`;
   isCutOff = status.cut_off;
+  unseen = [...new Set(status.buildings.filter(building => building.out_of_reach).map(({site}) => site ? `the site ${site}` : 'the data centres'))];
   remember(status);
 }
 

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
@@ -36,6 +37,13 @@ public interface CatalogHost {
     /** The node's last heartbeat, or null if it is down. */
     @Nullable
     Heartbeat heartbeat(String node);
+
+    /** The site that is out of reach and keeps the building from this node, or null if none does. */
+    @Nullable
+    String siteHiding(String building);
+
+    /** Those of which no coordinator is heard. */
+    List<String> sitesOutOfReach();
 
     /** Since this node started. */
     boolean wasEverUp(String node);

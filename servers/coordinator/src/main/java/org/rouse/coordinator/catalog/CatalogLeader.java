@@ -31,6 +31,7 @@ import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.Warrants;
+import org.rouse.site.Place;
 
 /**
  * The catalog's leader for one term.
@@ -184,7 +185,7 @@ final class CatalogLeader {
         proposeNext();
     }
 
-    /** Runs the task once every node that is up has the present directory, and every shard its present plan. */
+    /** Runs the task once every node that is up has the present directory, and every shard that can be reached its present plan. */
     void whenInstalled(Runnable task) {
         long siteVersion = state.directory().getSiteVersion();
         whenSpread(() -> await(() -> installer.hasInstalled(siteVersion), task));
@@ -195,6 +196,11 @@ final class CatalogLeader {
         return installer.failures();
     }
 
+    /** The sites that are out of reach, and may lack their present plans. */
+    List<String> sitesBehind() {
+        return installer.sitesBehind();
+    }
+
     static Result reply(CatalogReply.Builder reply) {
         return Result.newBuilder().setCatalog(reply).build();
     }
@@ -203,8 +209,23 @@ final class CatalogLeader {
         return reply(CatalogReply.newBuilder().addAllMistakes(mistakes));
     }
 
+    static Result outOfReach(String what) {
+        return reply(CatalogReply.newBuilder().setOutOfReach(what));
+    }
+
+    /** For a building that has not answered what an edit has to know beforehand. */
+    static Result unanswered(CatalogHost host, String building, String why) {
+        String site = host.siteHiding(building);
+        return site == null
+                ? LeaderCaller.unavailable(why)
+                : outOfReach("nothing was changed: " + Place.describe(site) + " cannot be reached, so " + why
+                        + ". Leave that part of the edit until its line is back");
+    }
+
     static boolean isSuccess(Result result) {
-        return result.hasCatalog() && result.getCatalog().getMistakesCount() == 0;
+        return result.hasCatalog()
+                && result.getCatalog().getMistakesCount() == 0
+                && result.getCatalog().getOutOfReach().isEmpty();
     }
 
     private void change(CatalogRequest request, UnaryOperator<Directory> edit, Consumer<Result> answer) {
@@ -269,6 +290,15 @@ final class CatalogLeader {
         long dueUs = loop.nowUs() + REACH_US;
         await(() -> rollCall.unreached(version).isEmpty() || loop.nowUs() >= dueUs, () -> {
             List<String> unreached = rollCall.unreached(version);
+            List<String> sites = host.sitesOutOfReach();
+            if (unreached.isEmpty() && !sites.isEmpty()) {
+                answer.accept(
+                        outOfReach(
+                                "the revocation holds everywhere but at " + Place.describe(sites)
+                                        + ", which cannot be reached. It will once the line is back; an admin there can revoke a token meanwhile"));
+                return;
+            }
+            sites.forEach(site -> unreached.add(Place.describe(site)));
             answer.accept(
                     unreached.isEmpty()
                             ? logged
@@ -399,8 +429,8 @@ final class CatalogLeader {
             }
         }
         if (proposed == null && queue.isEmpty()) {
-            Directory tidy =
-                    Lineage.withFoundings(isMoving() ? tidied(state.directory()) : state.directory(), host, this::isUp);
+            Directory tidy = installer.withInstalls(Lineage.withFoundings(
+                    isMoving() ? tidied(state.directory()) : state.directory(), host, this::isUp));
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.RuleMoves;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
@@ -43,6 +42,15 @@ final class DisableCarrier {
         this.done = done;
         this.refusal = refusal;
         unasked = new ArrayDeque<>(moves.buildings());
+        // An order for a template is given to every building, so another can speak for one that is out of reach and
+        // loses no rule.
+        if (unasked.removeIf(building -> host.siteHiding(building) != null && !moves.losesARule(building))
+                && unasked.isEmpty()) {
+            host.directory().getBuildingsList().stream()
+                    .filter(building -> host.siteHiding(building) == null)
+                    .limit(1)
+                    .forEach(unasked::add);
+        }
     }
 
     /** Answers with the obstacles that there are now, and tells no shard of the change. */
@@ -121,7 +129,9 @@ final class DisableCarrier {
                 then.accept(result.getShard());
                 next();
             } else {
-                refusal.accept(LeaderCaller.unavailable(
+                refusal.accept(CatalogLeader.unanswered(
+                        host,
+                        building,
                         building + " has no leader to keep its disabled rules disabled through this change"));
             }
         });

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.coordinator.Consent;
-import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.Disarming;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.Strandings;
@@ -119,7 +118,9 @@ final class EditSurvey {
             } else if (loop.nowUs() < untilUs) {
                 loop.after(POLL_US, () -> awaitVersion(building, version, untilUs));
             } else {
-                refusal.accept(LeaderCaller.unavailable(
+                refusal.accept(CatalogLeader.unanswered(
+                        host,
+                        building,
                         building + " has no leader, or has yet to install version " + version + " of the site"));
             }
         });
@@ -208,7 +209,9 @@ final class EditSurvey {
                 reply.getContents().getBagsList().forEach(look);
                 askNext();
             } else {
-                refusal.accept(LeaderCaller.unavailable(
+                refusal.accept(CatalogLeader.unanswered(
+                        host,
+                        building,
                         building + " has no leader to tell which tuples of " + bag + " this change would lose"));
             }
         });
@@ -222,7 +225,9 @@ final class EditSurvey {
             if (result.getShard().hasInspection()) {
                 then.accept(result.getShard().getInspection());
             } else {
-                refusal.accept(LeaderCaller.unavailable(
+                refusal.accept(CatalogLeader.unanswered(
+                        host,
+                        building,
                         building + " has no leader to tell which holds, parts and devices this change would harm"));
             }
         });

@@ -7,7 +7,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.PlacementOrBuilder;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -41,17 +46,47 @@ final class Installer {
     void push() {
         for (StoredPlan plan : state.plans()) {
             String building = plan.getBuilding();
-            if (installed.of(building) < plan.getVersion() && asking.add(building)) {
+            if (installed.of(building) < plan.getVersion()
+                    && host.siteHiding(building) == null
+                    && asking.add(building)) {
                 ask(plan.toBuilder().clearPlan().build(), plan);
             }
         }
     }
 
-    /** Whether no shard still lacks a plan of this version of the site or an earlier one, unless it cannot install it. */
+    /** Whether no shard still lacks a plan of this version of the site or an earlier one, unless it cannot install it or is out of reach. */
     boolean hasInstalled(long siteVersion) {
         return state.plans().stream()
                 .allMatch(plan -> installed.of(plan.getBuilding()) >= Math.min(siteVersion, plan.getVersion())
-                        || failure(plan) != null);
+                        || failure(plan) != null
+                        || host.siteHiding(plan.getBuilding()) != null);
+    }
+
+    List<String> sitesBehind() {
+        Map<String, Long> noted = state.directory().getShardsList().stream()
+                .collect(Collectors.toMap(Placement::getGroup, Placement::getInstalled));
+        return state.plans().stream()
+                .filter(plan -> Math.max(installed.of(plan.getBuilding()), noted.getOrDefault(plan.getBuilding(), 0L))
+                        < plan.getVersion())
+                .map(plan -> host.siteHiding(plan.getBuilding()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Notes what the sites have installed, once no answer is awaited, so that an edit costs one more change. */
+    Directory withInstalls(Directory directory) {
+        Predicate<PlacementOrBuilder> isNews =
+                shard -> !shard.getSite().isEmpty() && installed.of(shard.getGroup()) > shard.getInstalled();
+        if (directory.getShardsList().stream().noneMatch(isNews) || !hasInstalled(directory.getSiteVersion())) {
+            return directory;
+        }
+        Directory.Builder next = directory.toBuilder();
+        next.getShardsBuilderList().stream()
+                .filter(isNews)
+                .forEach(shard -> shard.setInstalled(installed.of(shard.getGroup())));
+        return next.build();
     }
 
     List<String> failures() {

@@ -1,13 +1,17 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
+import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 import org.rouse.site.Place;
@@ -82,8 +86,20 @@ public final class Places {
                         Placement::getGroup, shard -> new Residence(shard.getSite(), shard.getReplicas())));
     }
 
-    /** It moves no replica. */
-    static Directory withResidences(Directory directory, Map<String, Residence> residences) {
+    /** It moves no replica. A former building that still issues a cell's epochs goes where that cell's buildings are. */
+    static Directory withResidences(Directory directory, Map<String, Residence> stated) {
+        Map<String, Residence> residences = new HashMap<>(stated);
+        Set<String> present = Set.copyOf(directory.getBuildingsList());
+        for (GatewayDirectory.Cell cell : directory.getCellsList()) {
+            if (!present.contains(cell.getSpec().getKeeper())) {
+                cell.getBuildingsList().stream()
+                        .map(stated::get)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .ifPresent(residence ->
+                                residences.putIfAbsent(cell.getSpec().getKeeper(), residence));
+            }
+        }
         Directory.Builder next = directory.toBuilder();
         for (Placement.Builder shard : next.getShardsBuilderList()) {
             Residence residence = residences.getOrDefault(shard.getGroup(), Residence.USUAL);
@@ -99,7 +115,7 @@ public final class Places {
             return List.of(
                     SiteFiles.BUILDINGS + ": not every coordinator knows this table yet; finish the upgrade first");
         }
-        Directory.Builder listed = directory.toBuilder().clearShards();
+        Directory.Builder listed = directory.toBuilder().clearShards().clearCells();
         residences.keySet().forEach(building -> listed.addShardsBuilder().setGroup(building));
         return shortages(
                         withResidences(listed.build(), residences),

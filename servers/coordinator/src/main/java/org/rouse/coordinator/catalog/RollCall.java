@@ -44,7 +44,7 @@ final class RollCall {
         long wanted = Math.max(demanded, directory.getRevokedIn());
         for (Placement shard : directory.getShardsList()) {
             String building = shard.getGroup();
-            if (confirmed.of(building) < wanted && asking.add(building)) {
+            if (confirmed.of(building) < wanted && host.siteHiding(building) == null && asking.add(building)) {
                 TokenRoll roll = Tokens.roll(directory);
                 LongConsumer confirm = confirmed.asking(building);
                 host.call(
@@ -57,12 +57,12 @@ final class RollCall {
         }
     }
 
-    /** The shards, and the coordinators, through which something that this version has revoked may still act. */
+    /** The shards, and the coordinators, through which something that this version has revoked may still act, but for those of sites that are out of reach. */
     List<String> unreached(long version) {
         Directory directory = state.directory();
         List<String> unreached = new ArrayList<>();
         for (Placement shard : directory.getShardsList()) {
-            if (confirmed.of(shard.getGroup()) < version) {
+            if (confirmed.of(shard.getGroup()) < version && host.siteHiding(shard.getGroup()) == null) {
                 unreached.add(shard.getGroup());
             }
         }

@@ -38,6 +38,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.platform.Loop;
 import org.rouse.site.Mistake;
+import org.rouse.site.Place;
 import org.rouse.site.Residence;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
@@ -327,13 +328,24 @@ final class SiteEditor {
         leader.whenInstalled(() -> {
             installing--;
             List<String> failures = leader.installFailures();
-            if (failures.isEmpty()) {
-                edit.whenOver.forEach(each -> each.accept(true));
+            List<String> behind = leader.sitesBehind();
+            if (!failures.isEmpty()) {
+                edit.answer.accept(CatalogLeader.mistakes(failures));
+                return;
             }
-            edit.answer.accept(
-                    failures.isEmpty()
-                            ? CatalogLeader.reply(CatalogReply.newBuilder().setApplied(summary))
-                            : CatalogLeader.mistakes(failures));
+            edit.whenOver.forEach(each -> each.accept(true));
+            if (behind.isEmpty()) {
+                host.sitesOutOfReach()
+                        .forEach(site -> summary.addWarnings(Place.describe(site)
+                                + " cannot be reached, but has all that it needs of this version"));
+                edit.answer.accept(CatalogLeader.reply(CatalogReply.newBuilder().setApplied(summary)));
+            } else {
+                edit.answer.accept(
+                        CatalogLeader.outOfReach(
+                                "version " + summary.getVersion() + " is in force everywhere but at "
+                                        + Place.describe(behind)
+                                        + ", which cannot be reached. It will be once the line is back; apply it again to find out"));
+            }
         });
         queue.remove();
         compileNext();

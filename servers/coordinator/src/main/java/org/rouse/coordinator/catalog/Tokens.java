@@ -24,7 +24,7 @@ public final class Tokens {
     }
 
     /** Never zero, which stands for no token. */
-    static long shortened(String hash) {
+    public static long shortened(String hash) {
         return Long.parseUnsignedLong(hash, 0, HEX_DIGITS, 16) | 1;
     }
 }

@@ -32,6 +32,7 @@ public final class RuleMoves {
     private final Map<String, String> homesBefore = new LinkedHashMap<>();
     private final Map<String, String> homesAfter = new LinkedHashMap<>();
     private final Set<String> buildingsBefore = new HashSet<>();
+    private final Set<String> losers = new HashSet<>();
     /** The rules of the new site that carry on one of the old, under another name or in another home. */
     private final Map<Placed, Set<Placed>> heirs = new HashMap<>();
     /** By template, the rules that are new and carry on no other. */
@@ -74,6 +75,12 @@ public final class RuleMoves {
             }
         });
         followNewNames(before, plans.values());
+        heirs.keySet().forEach(rule -> losers.add(rule.home));
+        homesBefore.forEach((rule, home) -> {
+            if (!home.equals(homesAfter.get(rule))) {
+                losers.add(home);
+            }
+        });
         Set<Placed> inheriting = heirs.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         homesAfter.forEach((rule, home) -> {
             Placed placed = new Placed(rule, home);
@@ -117,6 +124,11 @@ public final class RuleMoves {
             }
         });
         return buildings;
+    }
+
+    /** Whether one of the building's rules goes, moves or is renamed. */
+    public boolean losesARule(String building) {
+        return losers.contains(building);
     }
 
     /** The building's rules whose heirs an order that is given to every shard, under the old name, would not reach. */

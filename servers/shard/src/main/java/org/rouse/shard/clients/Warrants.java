@@ -1,6 +1,8 @@
 package org.rouse.shard.clients;
 
+import java.util.List;
 import java.util.function.Consumer;
+import org.rouse.messages.proto.BarredToken;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.Warrant;
@@ -16,7 +18,6 @@ public final class Warrants {
     public static final ShardReply REVOKED =
             ShardReply.newBuilder().setRevoked(true).build();
 
-    /** The first cluster version whose logs can hold a revocation. */
     private final Tenure tenure;
 
     private final ShardHost host;
@@ -35,7 +36,7 @@ public final class Warrants {
     }
 
     public boolean isVoid(Warrant warrant) {
-        return voids(tenure.state().tokens(), warrant) || voids(host.tokens(), warrant);
+        return isBarred(warrant) || voids(tenure.state().tokens(), warrant) || voids(host.tokens(), warrant);
     }
 
     /** It waits for this node to have the roll's directory, which also shuts out the certificates that were revoked. */
@@ -45,12 +46,40 @@ public final class Warrants {
             return;
         }
         if (roll.getDirectoryVersion() > tenure.state().tokens().getDirectoryVersion()) {
-            tenure.log().record(Fact.newBuilder().setRolled(roll));
+            List<BarredToken> unheardOf = barred().stream()
+                    .filter(token -> !voids(roll, token.getWarrant()))
+                    .toList();
+            tenure.log().record(Fact.newBuilder().setRolled(roll.toBuilder().addAllBarred(unheardOf)));
         }
         submissions.abortRevoked();
         ShardReply rolled = ShardReply.newBuilder()
                 .setRolled(tenure.state().tokens().getDirectoryVersion())
                 .build();
         tenure.log().afterBarrier(() -> reply.accept(rolled));
+    }
+
+    /** Revokes tokens without the catalog, and answers with all that have been so revoked. */
+    public void bar(List<BarredToken> tokens, Submissions submissions, Consumer<ShardReply> reply) {
+        for (BarredToken token : tokens) {
+            if (!isBarred(token.getWarrant())) {
+                tenure.log()
+                        .record(Fact.newBuilder()
+                                .setRolled(tenure.state().tokens().toBuilder().addBarred(token)));
+                submissions.abortRevoked();
+            }
+        }
+        ShardReply all = ShardReply.newBuilder()
+                .setBarred(TokenRoll.newBuilder().addAllBarred(barred()))
+                .build();
+        tenure.log().afterCommit(() -> reply.accept(all));
+    }
+
+    private List<BarredToken> barred() {
+        return tenure.state().tokens().getBarredList();
+    }
+
+    private boolean isBarred(Warrant warrant) {
+        return !barred().isEmpty()
+                && barred().stream().anyMatch(token -> token.getWarrant().getToken() == warrant.getToken());
     }
 }

@@ -44,7 +44,7 @@ public final class StateImages {
         if (state.epoch.pause() != null) {
             image.setPause(state.epoch.pause());
         }
-        if (state.tokens.getDirectoryVersion() > 0) {
+        if (state.tokens.getSerializedSize() > 0) {
             image.setRoll(state.tokens);
         }
         state.shelves.feed().writeTo(image);

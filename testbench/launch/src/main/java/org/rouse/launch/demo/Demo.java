@@ -45,8 +45,9 @@ public final class Demo implements Fleet.Listener {
     }
 
     /** Returns once it has shown the campus for that long, with nothing left running or on disk. */
-    public static void run(Duration length, Consumer<String> out) throws IOException, InterruptedException {
-        Scenario scenario = DemoCampus.scenario();
+    public static void run(Duration length, boolean sites, Consumer<String> out)
+            throws IOException, InterruptedException {
+        Scenario scenario = sites ? DemoCampus.atTwoSites() : DemoCampus.scenario();
         long offsetUs = RunClock.offsetUs(Instant.now());
         try (Fleet fleet = new Fleet(scenario, Path.of(System.getProperty("java.io.tmpdir")));
                 Threads threads = new Threads(loop -> new RunClock(loop, offsetUs))) {
@@ -61,8 +62,8 @@ public final class Demo implements Fleet.Listener {
             fleet.start(briefing, fleet.folder().resolve("logs"), demo, out);
             out.accept("waiting for the devices to join");
             fleet.awaitShards(shard -> shard.getJoined() == shard.getDevices(), "let every device join");
-            out.accept(demo.directions(folder));
-            demo.show(length, out);
+            out.accept(demo.directions(folder) + (sites ? DemoLines.DIRECTIONS + "\n" : ""));
+            demo.show(length, sites, out);
         }
     }
 
@@ -91,11 +92,14 @@ public final class Demo implements Fleet.Listener {
         });
     }
 
-    private void show(Duration length, Consumer<String> out) throws InterruptedException {
+    private void show(Duration length, boolean sites, Consumer<String> out) throws InterruptedException {
         Narrator telling = new Narrator(loop, out);
         narrator = telling;
         CompletableFuture<Boolean> over = new CompletableFuture<>();
         loop.execute(() -> step(0, telling));
+        if (sites) {
+            new DemoLines(fleet, loop, telling).start();
+        }
         loop.after(length.toMillis() * 1000, () -> over.complete(true));
         fleet.await(over, length.plusMinutes(1), "keep going");
     }

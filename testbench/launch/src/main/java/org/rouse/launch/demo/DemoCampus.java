@@ -9,9 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
@@ -22,6 +24,8 @@ final class DemoCampus {
 
     static final String QUIET_LAB = "b01/c01/lab-2";
 
+    static final List<String> SITES = List.of("north", "south");
+
     private static final Map<String, String> POINTS = Map.of(
             "co2", "ppm,sensor,number,0,10000,600",
             "hood", "running,sensor,boolean,,,true",
@@ -30,6 +34,25 @@ final class DemoCampus {
             "fan", "speed,actuator,number,0,100,30");
 
     private DemoCampus() {}
+
+    /** With b01 at the site north and b02 at south, each of three coordinators, and three data centres of one. */
+    static Scenario atTwoSites() throws IOException {
+        Scenario flat = scenario();
+        Map<String, String> files = new HashMap<>(flat.siteFiles().files());
+        files.put(SiteFiles.BUILDINGS, table(List.of("building,site", "b01," + SITES.get(0), "b02," + SITES.get(1))));
+        List<Place> places = Stream.concat(Stream.of(Place.DATA_CENTRES), SITES.stream())
+                .flatMap(site ->
+                        Stream.of(1, 2, 3).map(room -> new Place(site, (site.isEmpty() ? "dc-" : "room-") + room)))
+                .toList();
+        Settings settings = flat.settings().withGeography(new Settings.Geography(places, Duration.ofMillis(20)));
+        return new Scenario(
+                SiteFiles.of(files),
+                SiteLoader.load(SiteFiles.of(files)),
+                settings,
+                flat.links(),
+                List.of(),
+                List.of());
+    }
 
     static Scenario scenario() throws IOException {
         List<String> gateways = new ArrayList<>(List.of("gateway,backup"));

@@ -3,7 +3,6 @@ package org.rouse.launch.fleet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +49,8 @@ final class CoordinatorDuty implements Worker.Duty {
                 new CoordinatorShell.Settings(
                         Credentials.coordinatorFolder(Path.of(briefing.getCredentialsFolder()), job.getNumber()),
                         Path.of(briefing.getDataFolder()),
-                        Layouts.coordinators(briefing.getLayout()), Layouts.wan(briefing.getLayout()).places(),
+                        Layouts.coordinators(briefing.getLayout()),
+                        Layouts.wan(briefing.getLayout()).places(),
                         briefing.getLayout().getReplicas(),
                         new InetSocketAddress(host, job.getPort()),
                         new InetSocketAddress(host, job.getApiPort()),

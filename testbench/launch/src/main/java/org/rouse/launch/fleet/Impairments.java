@@ -1,20 +1,17 @@
 package org.rouse.launch.fleet;
 
-import org.rouse.scenario.Wan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.Impairment;
-import org.rouse.launch.proto.Layout;
 import org.rouse.network.TlsTransport;
 import org.rouse.node.CoordinatorShell;
 import org.rouse.node.Threads;
 import org.rouse.platform.Transport;
 import org.rouse.replication.disk.Disk;
-import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
 import org.rouse.simulation.play.Slowness;
 
 /** Plays the faults of a coordinator's network and disk inside its own process, which needs no rights over the machine. */
@@ -35,8 +32,9 @@ final class Impairments implements CoordinatorShell.Rigging {
 
     @Override
     public Transport around(TlsTransport transport) {
-        transport.isolateFrom(
-                node -> inForce.getIsolated() || !wan.joins(transport.self(), node, inForce.getLinesDownList()) || (inForce.getCutFromGateways() && !Transport.isCoordinator(node)));
+        transport.isolateFrom(node -> inForce.getIsolated()
+                || !wan.joins(transport.self(), node, inForce.getLinesDownList())
+                || (inForce.getCutFromGateways() && !Transport.isCoordinator(node)));
         return wan.isInstant() ? transport : new FarTransport(transport, threads.loop("wire"), wan);
     }
 

@@ -1,19 +1,17 @@
 package org.rouse.launch.fleet;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import org.rouse.site.Place;
-import org.rouse.scenario.Settings;
-import org.rouse.scenario.Wan;
 import static java.util.Objects.requireNonNull;
+
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import org.rouse.launch.proto.DevicesJob;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Layout;
@@ -21,6 +19,9 @@ import org.rouse.network.Identity;
 import org.rouse.node.GatewayShell;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
+import org.rouse.site.Place;
 import org.rouse.site.SiteGateway;
 
 /** Makes and reads a {@link Layout}. */
@@ -40,14 +41,19 @@ public final class Layouts {
      */
     static Layout local(Scenario scenario, int cores, IntSupplier ports) {
         Wan wan = Wan.of(scenario);
-Layout.Builder layout = Layout.newBuilder().putAllLines(wan.lines()).setLineDelayUs(wan.lineDelay().toNanos() / 1000)
+        Layout.Builder layout = Layout.newBuilder()
+                .putAllLines(wan.lines())
+                .setLineDelayUs(wan.lineDelay().toNanos() / 1000)
                 .setReplicas(scenario.settings().replicas())
                 .setWireDelayUs(scenario.settings().wire().delay().toNanos() / 1000)
                 .setWireLoss(scenario.settings().wire().loss());
         for (int number = 1; number <= scenario.settings().coordinators(); number++) {
-            Place place = requireNonNull(wan.places().get(Identity.coordinator(number).name()));
-job(layout, Identity.coordinator(number).name())
-                    .getCoordinatorBuilder().setSite(place.site()).setRoom(place.room())
+            Place place =
+                    requireNonNull(wan.places().get(Identity.coordinator(number).name()));
+            job(layout, Identity.coordinator(number).name())
+                    .getCoordinatorBuilder()
+                    .setSite(place.site())
+                    .setRoom(place.room())
                     .setNumber(number)
                     .setPort(ports.getAsInt())
                     .setApiPort(ports.getAsInt());
@@ -80,10 +86,21 @@ job(layout, Identity.coordinator(number).name())
     }
 
     static Wan wan(Layout layout) {
- Map<String, Place> places = layout.getJobsList().stream().filter(Job::hasCoordinator).collect(Collectors.toMap(Job::getName, job -> new Place(job.getCoordinator().getSite(), job.getCoordinator().getRoom())));
- return new Wan(places, layout.getLinesMap(), new Settings.Wire(Duration.ofNanos(layout.getWireDelayUs() * 1000), layout.getWireLoss()), Duration.ofNanos(layout.getLineDelayUs() * 1000)); }
+        Map<String, Place> places = layout.getJobsList().stream()
+                .filter(Job::hasCoordinator)
+                .collect(Collectors.toMap(
+                        Job::getName,
+                        job -> new Place(
+                                job.getCoordinator().getSite(),
+                                job.getCoordinator().getRoom())));
+        return new Wan(
+                places,
+                layout.getLinesMap(),
+                new Settings.Wire(Duration.ofNanos(layout.getWireDelayUs() * 1000), layout.getWireLoss()),
+                Duration.ofNanos(layout.getLineDelayUs() * 1000));
+    }
 
- public static URI api(Job coordinator) {
+    public static URI api(Job coordinator) {
         return URI.create("http://" + coordinator.getHost() + ":"
                 + coordinator.getCoordinator().getApiPort());
     }

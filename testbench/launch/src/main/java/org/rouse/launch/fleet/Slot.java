@@ -1,12 +1,12 @@
 package org.rouse.launch.fleet;
 
-import java.util.TreeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rouse.launch.proto.Briefing;
@@ -32,7 +32,7 @@ public final class Slot {
     private final Fleet.Listener listener;
     private final Set<Fault.Action> inForce = EnumSet.noneOf(Fault.Action.class);
     private final Set<String> linesDown = new TreeSet<>();
-private Child child;
+    private Child child;
     private Brake brake = Brake.OFF;
     private @Nullable Guardian braking;
     private boolean closed;
@@ -113,11 +113,18 @@ private Child child;
     }
 
     /** Only coordinators play a cut line, since each message has one at an end. */
- public synchronized void cutLine(String line, boolean begins) {
- if (begins) { linesDown.add(line); } else { linesDown.remove(line); }
- if (!closed && !isDead()) { child.tell(Order.newBuilder().setImpair(impairment())); } }
+    public synchronized void cutLine(String line, boolean begins) {
+        if (begins) {
+            linesDown.add(line);
+        } else {
+            linesDown.remove(line);
+        }
+        if (!closed && !isDead()) {
+            child.tell(Order.newBuilder().setImpair(impairment()));
+        }
+    }
 
- /** Starts it again after it has died by itself, or by another's hand. */
+    /** Starts it again after it has died by itself, or by another's hand. */
     public synchronized void restart() {
         fault(Fault.Action.KILL, true);
         fault(Fault.Action.KILL, false);
@@ -186,7 +193,8 @@ private Child child;
         return Impairment.newBuilder()
                 .setIsolated(inForce.contains(Fault.Action.ISOLATE))
                 .setCutFromGateways(inForce.contains(Fault.Action.CUT))
-                .addAllLinesDown(linesDown).setSlowDisk(inForce.contains(Fault.Action.SLOW_DISK))
+                .addAllLinesDown(linesDown)
+                .setSlowDisk(inForce.contains(Fault.Action.SLOW_DISK))
                 .build();
     }
 

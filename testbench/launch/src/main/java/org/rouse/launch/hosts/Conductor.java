@@ -1,7 +1,5 @@
 package org.rouse.launch.hosts;
 
-import org.rouse.site.Place;
-import org.rouse.scenario.Wan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +29,10 @@ import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
-import org.rouse.scenario.Settings;
+import org.rouse.scenario.Wan;
 import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Play;
+import org.rouse.site.Place;
 
 /** The runner's share: it keeps the run's clock, applies the site, plays the clients, and says when to begin and end. */
 final class Conductor {
@@ -70,7 +69,9 @@ final class Conductor {
         ScenarioFolder.copy(share.scenario(), share.out());
         long offsetUs = RunClock.offsetUs(Instant.now());
         List<Place> places = scenario.settings().geography().places();
-Cue first = Cue.newBuilder().addAllSites(places.stream().map(Place::site).toList()).addAllRooms(places.stream().map(Place::room).toList())
+        Cue first = Cue.newBuilder()
+                .addAllSites(places.stream().map(Place::site).toList())
+                .addAllRooms(places.stream().map(Place::room).toList())
                 .setReplicas(scenario.settings().replicas())
                 .setProtocol(protocol.name())
                 .build();

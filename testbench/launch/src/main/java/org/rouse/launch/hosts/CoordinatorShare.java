@@ -1,15 +1,13 @@
 package org.rouse.launch.hosts;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.rouse.site.Place;
-import org.rouse.simulation.play.Play;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.rouse.launch.fleet.RunClock;
 import org.rouse.launch.proto.Beat;
 import org.rouse.launch.proto.Cue;
@@ -19,7 +17,9 @@ import org.rouse.node.Threads;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
+import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.RecordingListener;
+import org.rouse.site.Place;
 
 /** A machine that is one coordinator. The node feels steps of the system's time, and its record does not. */
 final class CoordinatorShare {
@@ -38,7 +38,8 @@ final class CoordinatorShare {
                     new CoordinatorShell.Settings(
                             Credentials.coordinatorFolder(share.credentials(), machine.coordinator()),
                             share.data(),
-                            share.hosts().coordinators(), places(link.cue()),
+                            share.hosts().coordinators(),
+                            places(link.cue()),
                             link.cue().getReplicas(),
                             machine.address(),
                             machine.api(),
@@ -54,9 +55,14 @@ final class CoordinatorShare {
     }
 
     private static Map<String, Place> places(Cue cue) {
- return IntStream.range(0, cue.getSitesCount()).boxed().collect(Collectors.toMap(index -> Play.coordinator(index + 1), index -> new Place(cue.getSites(index), cue.getRooms(index)))); }
+        return IntStream.range(0, cue.getSitesCount())
+                .boxed()
+                .collect(Collectors.toMap(
+                        index -> Play.coordinator(index + 1),
+                        index -> new Place(cue.getSites(index), cue.getRooms(index))));
+    }
 
- private static long systemUs() {
+    private static long systemUs() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 

@@ -73,8 +73,9 @@ final class ProcessCluster implements Cluster {
                 Harm.newBuilder().setName(name).setAction(action.name()).setBegins(begins);
         if (target == FaultLine.Target.DEVICE) {
             fleet.device(name).tell(Order.newBuilder().setHarm(harm));
-        } else if (target == FaultLine.Target.LINE) { fleet.coordinators().forEach(slot -> slot.cutLine(name, begins));
-} else if (action == Fault.Action.JAM) {
+        } else if (target == FaultLine.Target.LINE) {
+            fleet.coordinators().forEach(slot -> slot.cutLine(name, begins));
+        } else if (action == Fault.Action.JAM) {
             fleet.cell(name).tell(Order.newBuilder().setHarm(harm.setIsCell(true)));
         } else {
             fleet.node(name).fault(action, begins);

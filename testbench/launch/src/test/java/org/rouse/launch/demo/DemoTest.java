@@ -18,7 +18,7 @@ class DemoTest {
         Thread watcher = Thread.currentThread();
         AtomicBoolean seenEnough = new AtomicBoolean();
 
-        assertThatThrownBy(() -> Demo.run(Duration.ofMinutes(2), line -> {
+        assertThatThrownBy(() -> Demo.run(Duration.ofMinutes(2), false, line -> {
                     lines.add(line);
                     if (line.contains("acts: (\"position\", 100)") && !seenEnough.getAndSet(true)) {
                         watcher.interrupt();
@@ -44,7 +44,7 @@ class DemoTest {
     void whenItsTimeIsUpItEndsAndLeavesNoProcess() throws Exception {
         List<String> lines = new CopyOnWriteArrayList<>();
 
-        Demo.run(Duration.ofSeconds(1), lines::add);
+        Demo.run(Duration.ofSeconds(1), false, lines::add);
 
         assertThat(String.join("\n", lines)).contains("The campus is up");
         assertThat(ProcessHandle.current().descendants()).isEmpty();

@@ -14,7 +14,7 @@ import org.rouse.rules.Names;
  * a desk, a smoke detector with 15 dampers, and thermometers for the rest.
  */
 final class Campus {
-    
+
     private static final String ROOMS = """
             bag {lab}/tokens for lab in */*/lab-* holds ("ventilation")
             bag {lab}/state for lab in */*/lab-*
@@ -23,14 +23,15 @@ final class Campus {
 
     private final Dice dice;
     private final SiteSheets sheets;
-private final Estate estate;
+    private final Estate estate;
     private final Map<String, List<String>> floorsByBuilding = new LinkedHashMap<>();
     private final List<String> floors = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<String> thermometers = new ArrayList<>();
     private final Map<String, List<String>> smokeDampers = new LinkedHashMap<>();
 
-    Campus(Recipe recipe, Estate estate, Dice dice, SiteSheets sheets) { this.estate = estate;
+    Campus(Recipe recipe, Estate estate, Dice dice, SiteSheets sheets) {
+        this.estate = estate;
         this.dice = dice;
         this.sheets = sheets;
         for (int cell = 0; cell < recipe.cells(); cell++) {
@@ -40,7 +41,7 @@ private final Estate estate;
             floors.add(ofBuilding.get(ofBuilding.size() - 1));
         }
         floorsByBuilding.keySet().forEach(building -> sheets.building(building, estate.siteOf(building)));
-sheets.rules(ROOMS);
+        sheets.rules(ROOMS);
         floorsByBuilding.keySet().stream()
                 .map(estate::censusOf)
                 .distinct()
@@ -131,7 +132,8 @@ sheets.rules(ROOMS);
         IntStream.rangeClosed(1, 3)
                 .forEach(door -> addDoor(floor + "/door-" + door, bustle, door == 1 && dice.chance(0.4)));
         String deskFloor = dice.chance(0.2) ? dice.pick(floors) : above;
-addCallPoint(floor + "/call-1", bustle, estate.siteOf(deskFloor).equals(estate.siteOf(floor)) ? deskFloor : above);
+        addCallPoint(
+                floor + "/call-1", bustle, estate.siteOf(deskFloor).equals(estate.siteOf(floor)) ? deskFloor : above);
         sheets.device(floor + "/desk/lamp", dice.hops(), display("call"));
         sheets.device(floor + "/smoke/detector", dice.hops(), flag("alarm", false));
         for (int number = 1; number <= 15; number++) {
@@ -200,8 +202,6 @@ addCallPoint(floor + "/call-1", bustle, estate.siteOf(deskFloor).equals(estate.s
                 closed.stream().map(damper -> put(damper, "position", 0)).toList());
         return closed;
     }
-
-    
 
     private static String flag(String point, boolean initial) {
         return point + ",sensor,boolean,,," + initial;

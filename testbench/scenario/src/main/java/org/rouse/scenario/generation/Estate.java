@@ -1,16 +1,18 @@
 package org.rouse.scenario.generation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
 import java.util.Collections;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.rouse.rules.Names;
 import org.rouse.site.Place;
-import static java.util.Objects.requireNonNull;
+
 /** A generated scenario's buildings, how many cells each has, and where each is kept. */
 final class Estate {
     private static final int BUILDINGS_A_CENSUS = 14;
@@ -38,7 +40,9 @@ final class Estate {
     static Estate healthSystem(Recipe recipe, Dice dice) {
         Estate estate = new Estate();
         int sites = recipe.siteCount();
-        Recipe.need(recipe.cells() > sites, "each site needs a cell, and so does one clinic; raise --cells or lower --sites");
+        Recipe.need(
+                recipe.cells() > sites,
+                "each site needs a cell, and so does one clinic; raise --cells or lower --sites");
         int clinics = Math.min(recipe.cells() - sites, (int) Math.max(1, Math.rint(recipe.cells() * CLINICS_A_CELL)));
         List<Integer> hospitals = shareOut(recipe.cells() - clinics, sites, dice);
         for (int site = 0; site < sites; site++) {
@@ -53,7 +57,10 @@ final class Estate {
 
     /** Each part has at least one, and the largest comes first. */
     private static List<Integer> shareOut(int total, int parts, Dice dice) {
-        double[] weights = DoubleStream.generate(() -> dice.logNormal(0.9)).limit(parts).sorted().toArray();
+        double[] weights = DoubleStream.generate(() -> dice.logNormal(0.9))
+                .limit(parts)
+                .sorted()
+                .toArray();
         double weightLeft = Arrays.stream(weights).sum();
         int left = total - parts;
         List<Integer> shares = new ArrayList<>();
@@ -84,7 +91,9 @@ final class Estate {
 
     /** Without the data centres. */
     List<String> sites() {
-        return buildingsBySite.keySet().stream().filter(site -> !site.equals(Place.DATA_CENTRES)).toList();
+        return buildingsBySite.keySet().stream()
+                .filter(site -> !site.equals(Place.DATA_CENTRES))
+                .toList();
     }
 
     /** Each group of 14 buildings that are kept together counts its entrances in its first. */

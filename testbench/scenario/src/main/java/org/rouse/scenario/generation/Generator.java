@@ -1,6 +1,5 @@
 package org.rouse.scenario.generation;
 
-import org.rouse.site.Place;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.tuples.Value;
@@ -20,17 +20,17 @@ public final class Generator {
     private static final long ALARM_MS = 25_000;
     private static final long STORM_PERIOD_MS = 30_000;
     private static final List<String> DATA_CENTRES = List.of("dc-1", "dc-2", "dc-3");
-private static final List<String> ROOMS_OF_A_SITE = List.of("a", "b", "c");
-private static final Duration BETWEEN_DATA_CENTRES = Duration.ofMillis(6);
-private static final Duration TO_A_SITE = Duration.ofMillis(20);
-private static final int GATES = 50;
+    private static final List<String> ROOMS_OF_A_SITE = List.of("a", "b", "c");
+    private static final Duration BETWEEN_DATA_CENTRES = Duration.ofMillis(6);
+    private static final Duration TO_A_SITE = Duration.ofMillis(20);
+    private static final int GATES = 50;
     private static final long RUSH_PERIOD_MS = 20_000;
 
     private final Recipe recipe;
     private final Dice dice;
     private final SiteSheets sheets;
     private final Estate estate;
-private final Campus campus;
+    private final Campus campus;
     private final Timetable timetable;
     private final List<Fault> faults = new ArrayList<>();
 
@@ -39,7 +39,7 @@ private final Campus campus;
         this.dice = new Dice(recipe.seed());
         this.sheets = new SiteSheets(dice, recipe.allowanceUa());
         this.estate = recipe.workload().hasSites() ? Estate.healthSystem(recipe, dice) : Estate.campus(recipe);
-this.campus = new Campus(recipe, estate, dice, sheets);
+        this.campus = new Campus(recipe, estate, dice, sheets);
         this.timetable = new Timetable(dice);
     }
 
@@ -47,7 +47,7 @@ this.campus = new Campus(recipe, estate, dice, sheets);
         Generator generator = new Generator(recipe);
         switch (recipe.workload()) {
             case HEALTH_SYSTEM_FAILOVER -> generator.healthSystemFailover();
-case CAMPUS_PEAK, HEALTH_SYSTEM -> generator.campusPeak();
+            case CAMPUS_PEAK, HEALTH_SYSTEM -> generator.campusPeak();
             case FAILOVER_PEAK -> generator.failoverPeak();
             case STORM -> generator.storm();
             case HOT_TUPLE -> generator.hotTuple();
@@ -61,22 +61,30 @@ case CAMPUS_PEAK, HEALTH_SYSTEM -> generator.campusPeak();
     }
 
     private void healthSystemFailover() {
- campusPeak();
- Fault.At start = new Fault.At(Duration.ofMillis(Recipe.WARMUP_MS + recipe.seconds() * 250L));
- Duration lasts = Duration.ofMillis(recipe.seconds() * 500L);
- faults.add(new Fault(start, Fault.Action.KILL, new Fault.Room(new Place(Place.DATA_CENTRES, dice.pick(DATA_CENTRES))), lasts));
- dice.pick(estate.sites(), 2).forEach(site -> faults.add(new Fault(start, Fault.Action.CUT, new Fault.SiteLine(site), lasts)));
- estate.sites().forEach(site -> faults.add(new Fault(start, recipe.fault(), new Fault.Room(new Place(site, dice.pick(ROOMS_OF_A_SITE))), lasts)));
- }
+        campusPeak();
+        Fault.At start = new Fault.At(Duration.ofMillis(Recipe.WARMUP_MS + recipe.seconds() * 250L));
+        Duration lasts = Duration.ofMillis(recipe.seconds() * 500L);
+        faults.add(new Fault(
+                start,
+                Fault.Action.KILL,
+                new Fault.Room(new Place(Place.DATA_CENTRES, dice.pick(DATA_CENTRES))),
+                lasts));
+        dice.pick(estate.sites(), 2)
+                .forEach(site -> faults.add(new Fault(start, Fault.Action.CUT, new Fault.SiteLine(site), lasts)));
+        estate.sites()
+                .forEach(site -> faults.add(new Fault(
+                        start, recipe.fault(), new Fault.Room(new Place(site, dice.pick(ROOMS_OF_A_SITE))), lasts)));
+    }
 
- private Settings spreadOut(Settings settings) {
- List<Place> places = new ArrayList<>();
- DATA_CENTRES.forEach(room -> places.addAll(Collections.nCopies(3, new Place(Place.DATA_CENTRES, room))));
- estate.sites().forEach(site -> ROOMS_OF_A_SITE.forEach(room -> places.add(new Place(site, room))));
- return settings.withWire(new Settings.Wire(BETWEEN_DATA_CENTRES, 0)).withGeography(new Settings.Geography(places, TO_A_SITE));
- }
+    private Settings spreadOut(Settings settings) {
+        List<Place> places = new ArrayList<>();
+        DATA_CENTRES.forEach(room -> places.addAll(Collections.nCopies(3, new Place(Place.DATA_CENTRES, room))));
+        estate.sites().forEach(site -> ROOMS_OF_A_SITE.forEach(room -> places.add(new Place(site, room))));
+        return settings.withWire(new Settings.Wire(BETWEEN_DATA_CENTRES, 0))
+                .withGeography(new Settings.Geography(places, TO_A_SITE));
+    }
 
- private void failoverPeak() {
+    private void failoverPeak() {
         Traffic.add(recipe, campus, dice, timetable);
         String building = campus.smokeDampers().containsKey("b02") ? "b02" : "b01";
         Recipe.need(
@@ -144,6 +152,12 @@ case CAMPUS_PEAK, HEALTH_SYSTEM -> generator.campusPeak();
                 .withCluster(members, members)
                 .withFaults(faults);
         SiteFiles files = sheets.files();
-        return new Scenario(files, SiteLoader.load(files), recipe.workload().hasSites() ? spreadOut(settings) : settings, sheets.links(), timetable.inOrder(), List.of());
+        return new Scenario(
+                files,
+                SiteLoader.load(files),
+                recipe.workload().hasSites() ? spreadOut(settings) : settings,
+                sheets.links(),
+                timetable.inOrder(),
+                List.of());
     }
 }

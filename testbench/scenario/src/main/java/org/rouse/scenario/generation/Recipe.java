@@ -18,7 +18,9 @@ import org.rouse.scenario.Fault;
 public record Recipe(
         Workload workload,
         int cells,
-        int buildings, int sites, double load,
+        int buildings,
+        int sites,
+        double load,
         int seconds,
         @Nullable Surge surge,
         Fault.Action fault,
@@ -27,7 +29,7 @@ public record Recipe(
     static final long WARMUP_MS = 20_000;
     private static final int MOST_CELLS = 10_000;
     private static final int MOST_SITES = 330;
-private static final int MOST_SECONDS = 30 * 86_400;
+    private static final int MOST_SECONDS = 30 * 86_400;
     private static final double MOST_LOAD = 100;
 
     /** A stretch at another load, counted from time 0. */
@@ -43,7 +45,7 @@ private static final int MOST_SECONDS = 30 * 86_400;
 
     public Recipe {
         needInRange(cells, seconds, allowanceUa);
-need(sites >= 0 && sites <= MOST_SITES, "--sites must be from 1 to " + MOST_SITES);
+        need(sites >= 0 && sites <= MOST_SITES, "--sites must be from 1 to " + MOST_SITES);
         need(buildings >= 0 && buildings <= cells, "--buildings cannot be negative or more than --cells");
         need(load >= 0 && load <= MOST_LOAD, "--load must be from 0 to 100");
         need(
@@ -52,17 +54,29 @@ need(sites >= 0 && sites <= MOST_SITES, "--sites must be from 1 to " + MOST_SITE
     }
 
     /** With the usual number of sites. */
- public Recipe(Workload workload, int cells, int buildings, double load, int seconds, @Nullable Surge surge, Fault.Action fault, double allowanceUa, long seed) {
- this(workload, cells, buildings, 0, load, seconds, surge, fault, allowanceUa, seed); }
+    public Recipe(
+            Workload workload,
+            int cells,
+            int buildings,
+            double load,
+            int seconds,
+            @Nullable Surge surge,
+            Fault.Action fault,
+            double allowanceUa,
+            long seed) {
+        this(workload, cells, buildings, 0, load, seconds, surge, fault, allowanceUa, seed);
+    }
 
- /** The workload at the given size and load, and otherwise as usual. */
+    /** The workload at the given size and load, and otherwise as usual. */
     public static Recipe of(Workload workload, int cells, double load, int seconds, long seed) {
         return new Recipe(workload, cells, 0, 0, load, seconds, null, Fault.Action.KILL, 0, seed);
     }
 
-    int siteCount() { return sites > 0 ? sites : Math.max(cells > 2 ? 2 : 1, cells / 75); }
+    int siteCount() {
+        return sites > 0 ? sites : Math.max(cells > 2 ? 2 : 1, cells / 75);
+    }
 
-int buildingCount() {
+    int buildingCount() {
         return buildings > 0 ? buildings : (int) Math.max(1, Math.rint(cells * 14 / 300.0));
     }
 

@@ -1,12 +1,12 @@
 package org.rouse.scenario.generation;
 
-import java.util.HashMap;
-import org.rouse.site.Place;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.rouse.scenario.Link;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 
 /** The text of a site's files, and the links of its devices, as they are filled in. */
@@ -19,7 +19,7 @@ final class SiteSheets {
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand");
     private final StringBuilder points = new StringBuilder("device,point,role,type,min,max,initial\n");
     private final StringBuilder buildings = new StringBuilder();
-private final StringBuilder rules = new StringBuilder();
+    private final StringBuilder rules = new StringBuilder();
     private final Map<String, Link> links = new LinkedHashMap<>();
 
     SiteSheets(Dice dice, double allowanceUa) {
@@ -32,9 +32,11 @@ private final StringBuilder rules = new StringBuilder();
         return floor + "/gw";
     }
 
-    void building(String name, String site) { buildings.append(site.equals(Place.DATA_CENTRES) ? "" : name + "," + site + "\n"); }
+    void building(String name, String site) {
+        buildings.append(site.equals(Place.DATA_CENTRES) ? "" : name + "," + site + "\n");
+    }
 
-void gateway(String floor, String backupFloor) {
+    void gateway(String floor, String backupFloor) {
         gateways.append(gatewayOf(floor) + "," + (backupFloor.equals(floor) ? "" : gatewayOf(backupFloor)) + "\n");
     }
 
@@ -67,6 +69,10 @@ void gateway(String floor, String backupFloor) {
                 SiteFiles.POINTS,
                 points.toString(),
                 "rules/campus.rules",
-                rules.toString())); if (!buildings.isEmpty()) { files.put(SiteFiles.BUILDINGS, "building,site\n" + buildings); } return SiteFiles.of(files);
+                rules.toString()));
+        if (!buildings.isEmpty()) {
+            files.put(SiteFiles.BUILDINGS, "building,site\n" + buildings);
+        }
+        return SiteFiles.of(files);
     }
 }

@@ -15,10 +15,10 @@ public enum Workload {
     STORM(21, 3600),
     /** Fifty rules that count on one tuple of a sleepy device, and all fire together every 20 s. */
     HOT_TUPLE(10, 120),
- /** The peak's traffic in 40 hospitals on sites of their own, and 800 clinics that three data centres keep. */
- HEALTH_SYSTEM(3_000, 60),
- /** The same. For half of the time a data centre, two sites' lines and one coordinator of each site are down. */
- HEALTH_SYSTEM_FAILOVER(3_000, 60);
+    /** The peak's traffic in 40 hospitals on sites of their own, and 800 clinics that three data centres keep. */
+    HEALTH_SYSTEM(3_000, 60),
+    /** The same. For half of the time a data centre, two sites' lines and one coordinator of each site are down. */
+    HEALTH_SYSTEM_FAILOVER(3_000, 60);
 
     private final int cells;
     private final int seconds;
@@ -36,9 +36,11 @@ public enum Workload {
                         + "; choose from " + List.of(values()) + " and " + List.of(RoughWorkload.values())));
     }
 
-    public boolean hasSites() { return this == HEALTH_SYSTEM || this == HEALTH_SYSTEM_FAILOVER; }
+    public boolean hasSites() {
+        return this == HEALTH_SYSTEM || this == HEALTH_SYSTEM_FAILOVER;
+    }
 
-public int defaultCells() {
+    public int defaultCells() {
         return cells;
     }
 

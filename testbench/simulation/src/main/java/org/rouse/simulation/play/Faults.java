@@ -1,19 +1,18 @@
 package org.rouse.simulation.play;
 
-import org.rouse.site.Place;
-import java.util.function.Predicate;
-import org.rouse.scenario.Wan;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.rouse.platform.Loop;
 import org.rouse.record.FaultLine;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Wan;
+import org.rouse.site.Place;
 import org.rouse.site.SiteDevice;
 
 /** Strikes a scenario's faults when they are due, undoes them, and records whom they really hit. */
@@ -121,8 +120,10 @@ final class Faults {
         if (fault.target() instanceof Fault.Gateway gateway) {
             return Optional.of(hits(fault, FaultLine.Target.GATEWAY, List.of(gateway.name())));
         }
-        if (fault.target() instanceof Fault.SiteLine line) { return Optional.of(hits(fault, FaultLine.Target.LINE, List.of(line.name()))); }
- if (fault.target() instanceof Fault.Devices devices) {
+        if (fault.target() instanceof Fault.SiteLine line) {
+            return Optional.of(hits(fault, FaultLine.Target.LINE, List.of(line.name())));
+        }
+        if (fault.target() instanceof Fault.Devices devices) {
             List<String> names = scenario.devices(devices.glob()).stream()
                     .map(SiteDevice::name)
                     .toList();
@@ -149,9 +150,14 @@ final class Faults {
                             .findFirst())
                     .map(List::of);
         }
-        Predicate<Place> isHit = target instanceof Fault.Room room ? room.place()::equals
-  : place -> !(target instanceof Fault.WholeSite site) || site.name().equals(place.site());
- return Optional.of(Wan.of(scenario).places().entrySet().stream().filter(node -> isHit.test(node.getValue())).map(Map.Entry::getKey).toList());
+        Predicate<Place> isHit = target instanceof Fault.Room room
+                ? room.place()::equals
+                : place ->
+                        !(target instanceof Fault.WholeSite site) || site.name().equals(place.site());
+        return Optional.of(Wan.of(scenario).places().entrySet().stream()
+                .filter(node -> isHit.test(node.getValue()))
+                .map(Map.Entry::getKey)
+                .toList());
     }
 
     private boolean isUnharmed(String coordinator) {

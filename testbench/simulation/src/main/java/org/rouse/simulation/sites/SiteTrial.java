@@ -1,15 +1,16 @@
 package org.rouse.simulation.sites;
 
-import java.util.ArrayList;
-import org.rouse.scenario.generation.Dice;
 import java.time.Duration;
-import org.rouse.verification.room.Expected;
-import org.rouse.scenario.Fault;
-import org.rouse.verification.history.History;
+import java.util.ArrayList;
 import java.util.List;
-import org.rouse.site.Place;
+import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.scenario.generation.Dice;
+import org.rouse.site.Place;
+import org.rouse.verification.history.History;
+import org.rouse.verification.room.Expected;
+
 /** All that one seed picks for a {@link SmallSystem}: where its coordinators stand, a minute of traffic, and the loss of lines, rooms and power. */
 public final class SiteTrial {
     private static final Duration BUSY = Duration.ofSeconds(50);
@@ -54,17 +55,29 @@ public final class SiteTrial {
     public static List<String> doubts(History history) {
         return Expected.in(history).stream()
                 .filter(firing -> firing.waitUs() > SERVED_WITHIN_US)
-                .filter(firing -> !history.outages().preventing(history.devicesOf(firing.rule().when()))
-                        .touches(firing.stimulus().atUs() - RECOVERY_US, firing.stimulus().atUs() + SERVED_WITHIN_US))
-                .map(firing -> "works-alone: " + firing.rule().name() + " did not serve row " + firing.stimulus().row()
-                        + " of stimuli.csv in time, though its own site was sound")
+                .filter(firing -> !history.outages()
+                        .preventing(history.devicesOf(firing.rule().when()))
+                        .touches(
+                                firing.stimulus().atUs() - RECOVERY_US,
+                                firing.stimulus().atUs() + SERVED_WITHIN_US))
+                .map(firing -> "works-alone: " + firing.rule().name() + " did not serve row "
+                        + firing.stimulus().row() + " of stimuli.csv in time, though its own site was sound")
                 .toList();
     }
 
     private void loseARoom(List<Place> places, String site) {
-        maybe(0.7,
-                dice.pick(List.of(Fault.Action.KILL, Fault.Action.KILL, Fault.Action.PAUSE, Fault.Action.ISOLATE, Fault.Action.WIPE, Fault.Action.ROLLBACK)),
-                new Fault.Room(dice.pick(places.stream().filter(place -> place.site().equals(site)).toList())));
+        maybe(
+                0.7,
+                dice.pick(List.of(
+                        Fault.Action.KILL,
+                        Fault.Action.KILL,
+                        Fault.Action.PAUSE,
+                        Fault.Action.ISOLATE,
+                        Fault.Action.WIPE,
+                        Fault.Action.ROLLBACK)),
+                new Fault.Room(dice.pick(places.stream()
+                        .filter(place -> place.site().equals(site))
+                        .toList())));
     }
 
     private void maybe(double chance, Fault.Action action, Fault.Target target) {

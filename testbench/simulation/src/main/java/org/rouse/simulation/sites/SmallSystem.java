@@ -1,24 +1,25 @@
 package org.rouse.simulation.sites;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import org.rouse.scenario.generation.Dice;
-import java.time.Duration;
-import org.rouse.scenario.Link;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.site.Place;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.rouse.scenario.Link;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.scenario.Stimulus;
+import org.rouse.scenario.generation.Dice;
+import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
-import org.rouse.scenario.Stimulus;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import org.rouse.tuples.Value;
+
 /**
  * A health system small enough to play thousands of times. Each building has one cell, with a lab whose fan and damper follow its air, and a
  * door whose badges its site counts. The clinic is kept in the data centres.
@@ -29,7 +30,10 @@ public final class SmallSystem {
 
     private static final List<String> BUILDINGS = List.of("north-1", "north-2", "south-1", CLINIC);
     private static final List<String> POINTS = List.of(
-            "co2,ppm,sensor,number,0", "reader,badge,event,number,", "fan,speed,actuator,number,0", "damper,position,actuator,number,0");
+            "co2,ppm,sensor,number,0",
+            "reader,badge,event,number,",
+            "fan,speed,actuator,number,0",
+            "damper,position,actuator,number,0");
 
     private final Map<String, String> files = new TreeMap<>();
     private final Map<String, Link> links = new LinkedHashMap<>();
@@ -54,7 +58,9 @@ public final class SmallSystem {
     /** Three data centres with so many coordinators each, and three coordinators at each site. */
     public static List<Place> places(int inADataCentre) {
         List<Place> places = new ArrayList<>();
-        Stream.of("dc-1", "dc-2", "dc-3").forEach(room -> places.addAll(Collections.nCopies(inADataCentre, new Place(Place.DATA_CENTRES, room))));
+        Stream.of("dc-1", "dc-2", "dc-3")
+                .forEach(
+                        room -> places.addAll(Collections.nCopies(inADataCentre, new Place(Place.DATA_CENTRES, room))));
         SITES.forEach(site -> Stream.of("a", "b", "c").forEach(room -> places.add(new Place(site, room))));
         return places;
     }
@@ -66,8 +72,10 @@ public final class SmallSystem {
             int count = 0;
             for (long atMs = dice.between(1, gapMs); atMs < until.toMillis(); atMs += dice.between(gapMs, 3 * gapMs)) {
                 Value value = Value.of(++count);
-                stimuli.add(new Stimulus(0, atMs * 1000, building + "/co2", "ppm", value, List.of("purge:" + building)));
-                stimuli.add(new Stimulus(0, atMs * 1000, building + "/reader", "badge", value, List.of("admit:" + building)));
+                stimuli.add(
+                        new Stimulus(0, atMs * 1000, building + "/co2", "ppm", value, List.of("purge:" + building)));
+                stimuli.add(new Stimulus(
+                        0, atMs * 1000, building + "/reader", "badge", value, List.of("admit:" + building)));
             }
         }
         return this;
@@ -80,8 +88,10 @@ public final class SmallSystem {
 
     public Scenario scenario(Settings settings, List<Request> requests) {
         List<Stimulus> rows = new ArrayList<>();
-        stimuli.stream().sorted(Comparator.comparingLong(Stimulus::atUs))
-                .forEach(row -> rows.add(new Stimulus(rows.size() + 1, row.atUs(), row.device(), row.point(), row.value(), row.expects())));
+        stimuli.stream()
+                .sorted(Comparator.comparingLong(Stimulus::atUs))
+                .forEach(row -> rows.add(new Stimulus(
+                        rows.size() + 1, row.atUs(), row.device(), row.point(), row.value(), row.expects())));
         SiteFiles written = SiteFiles.of(files);
         return new Scenario(written, SiteLoader.load(written), settings, links, rows, requests);
     }

@@ -1,6 +1,5 @@
 package org.rouse.simulation.soak;
 
-import org.rouse.simulation.sites.SiteTrial;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.Simulation;
 import org.rouse.simulation.rooms.RoomTrial;
+import org.rouse.simulation.sites.SiteTrial;
 import org.rouse.verification.Verifier;
 import org.rouse.verification.history.History;
 import org.rouse.verification.report.Report;
@@ -84,15 +84,17 @@ public final class Soak {
     }
 
     /** The same for the seed's {@link SiteTrial}. */
- public static Verdict runSites(long seed, @Nullable Path out) {
- return caught(seed, () -> {
-  Scenario scenario = new SiteTrial(seed).scenario();
-  List<String> failures = new ArrayList<>();
-  RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
-  failures.addAll(SiteTrial.doubts(new History(scenario, record)));
-  return verdict(seed, failures, record); }); }
+    public static Verdict runSites(long seed, @Nullable Path out) {
+        return caught(seed, () -> {
+            Scenario scenario = new SiteTrial(seed).scenario();
+            List<String> failures = new ArrayList<>();
+            RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            failures.addAll(SiteTrial.doubts(new History(scenario, record)));
+            return verdict(seed, failures, record);
+        });
+    }
 
- private static Verdict run(long seed, int calm, @Nullable Path out) {
+    private static Verdict run(long seed, int calm, @Nullable Path out) {
         Trial trial = Trial.of(seed, CALMS.get(calm));
         List<String> failures = new ArrayList<>();
         RunRecord record = play(trial.scenario(), trial::play, out, failures);

@@ -1,19 +1,19 @@
 package org.rouse.verification.history;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-import org.rouse.site.Place;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.record.FaultLine;
+import org.rouse.site.Place;
 
 /**
  * Works out when shards may have lacked a majority of rejoined members.
@@ -40,7 +40,7 @@ final class Majority {
 
     private final int replicas;
     private final List<String> coordinators;
-private final Map<String, Place> places;
+    private final Map<String, Place> places;
     private final Map<String, Integer> cut = new HashMap<>();
     private final Map<String, Integer> cutLinks = new HashMap<>();
     private final Map<String, Integer> away = new HashMap<>();
@@ -50,13 +50,17 @@ private final Map<String, Place> places;
     private final List<Spans.Span> lacking = new ArrayList<>();
     private long nowUs = -Spans.FOREVER_US;
 
-    private Majority(Map<String, Place> places, int replicas) { this.places = places; this.coordinators = List.copyOf(places.keySet());
+    private Majority(Map<String, Place> places, int replicas) {
+        this.places = places;
+        this.coordinators = List.copyOf(places.keySet());
         this.replicas = replicas;
     }
 
-    static Spans lacking(List<FaultLine> faults, Map<String, Place> places, int replicas) { Majority majority = new Majority(places, replicas);
+    static Spans lacking(List<FaultLine> faults, Map<String, Place> places, int replicas) {
+        Majority majority = new Majority(places, replicas);
         for (FaultLine fault : faults) {
-            if (fault.target() == FaultLine.Target.COORDINATOR && Stream.of(fault.name().split(" ", -1)).allMatch(places::containsKey)
+            if (fault.target() == FaultLine.Target.COORDINATOR
+                    && Stream.of(fault.name().split(" ", -1)).allMatch(places::containsKey)
                     && (RESTARTS.contains(fault.action())
                             || ABSENCES.contains(fault.action())
                             || fault.action().equals(CUT)
@@ -100,7 +104,10 @@ private final Map<String, Place> places;
     }
 
     /** Those that are away, and those that the best placed of the others reaches neither directly nor through a third. */
-    private Set<String> absent() { if (cutLinks.isEmpty()) { return new HashSet<>(away.keySet()); }
+    private Set<String> absent() {
+        if (cutLinks.isEmpty()) {
+            return new HashSet<>(away.keySet());
+        }
         List<String> present =
                 coordinators.stream().filter(name -> !away.containsKey(name)).toList();
         Set<String> absent = new HashSet<>(away.keySet());
@@ -121,16 +128,22 @@ private final Map<String, Place> places;
     private boolean isServing(Set<String> absent) {
         Set<String> out = new HashSet<>(absent);
         out.addAll(restarted.keySet());
-        return mostMembersAmong(out) <= replicas / 2; }
+        return mostMembersAmong(out) <= replicas / 2;
+    }
 
- private long mostMembersAmong(Set<String> nodes) {
-  return asMinorities(coordinators) >= replicas ? asMinorities(nodes) : nodes.size(); }
+    private long mostMembersAmong(Set<String> nodes) {
+        return asMinorities(coordinators) >= replicas ? asMinorities(nodes) : nodes.size();
+    }
 
- /** How many of the nodes one shard can have, with a minority of its members in each room. */
- private long asMinorities(Collection<String> nodes) {
-  return nodes.stream().collect(Collectors.groupingBy(this::roomOf, Collectors.counting())).values().stream().mapToLong(size -> Math.min(size, replicas / 2)).sum(); }
+    /** How many of the nodes one shard can have, with a minority of its members in each room. */
+    private long asMinorities(Collection<String> nodes) {
+        return nodes.stream().collect(Collectors.groupingBy(this::roomOf, Collectors.counting())).values().stream()
+                .mapToLong(size -> Math.min(size, replicas / 2))
+                .sum();
+    }
 
- private Place roomOf(String node) {
-  Place place = requireNonNull(places.get(node));
-  return place.room().isEmpty() ? new Place(place.site(), node) : place; }
+    private Place roomOf(String node) {
+        Place place = requireNonNull(places.get(node));
+        return place.room().isEmpty() ? new Place(place.site(), node) : place;
+    }
 }

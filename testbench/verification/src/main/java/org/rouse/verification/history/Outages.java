@@ -1,6 +1,5 @@
 package org.rouse.verification.history;
 
-import org.rouse.scenario.Wan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Wan;
 import org.rouse.site.SiteGateway;
 
 /** When the conditions of the time bounds did not hold, from the faults as they really struck. */
@@ -31,7 +31,7 @@ public final class Outages {
     private final Map<String, Spans> cells = new HashMap<>();
     private final Map<String, Spans> devices = new ConcurrentHashMap<>();
     private final Spans pauses;
-private final Wan wan;
+    private final Wan wan;
     private final SiteOutages sites;
 
     Outages(Scenario scenario, List<FaultLine> lines) {
@@ -49,7 +49,7 @@ private final Wan wan;
         open.forEach((struck, sinceUs) -> sinceUs.forEach(fromUs -> note(struck, fromUs, Spans.FOREVER_US)));
         this.pauses = disturbing(FaultLine.Target.BUILDING);
         this.sites = new SiteOutages(scenario, lines, this::lineDown, pauses);
-this.wan = Wan.of(scenario);
+        this.wan = Wan.of(scenario);
         for (SiteGateway gateway : scenario.site().gateways()) {
             Spans unserved =
                     absent(gateway.name()).intersection(gateway.backup() == null ? ALWAYS : absent(gateway.backup()));
@@ -78,7 +78,9 @@ this.wan = Wan.of(scenario);
         return struck(FaultLine.Target.RULE, rule.name(), action);
     }
 
-    /** When some shard may have had no majority, or was paused, or was cut off from another. */ public Spans ofShards() { return sites.anywhere();
+    /** When some shard may have had no majority, or was paused, or was cut off from another. */
+    public Spans ofShards() {
+        return sites.anywhere();
     }
 
     /** When any fault was in force on a node of this kind, or had only just ended. */
@@ -99,7 +101,8 @@ this.wan = Wan.of(scenario);
                         ? ALWAYS
                         : struck(FaultLine.Target.DEVICE, name, "kill", "wipe", "jam")
                                 .union(unpowered(device))
-                                .union(cells.getOrDefault(device.spec().cell(), Spans.NONE)).union(sites.of(Stream.of(device.spec().building()))));
+                                .union(cells.getOrDefault(device.spec().cell(), Spans.NONE))
+                                .union(sites.of(Stream.of(device.spec().building()))));
     }
 
     /** When a transaction on these devices was bound to fail: an outage, a manual override or a broken sensor. */
@@ -124,10 +127,15 @@ this.wan = Wan.of(scenario);
 
     private Spans absent(String gateway) {
         String line = wan.lineOf(gateway);
- boolean hasCoordinators = scenario.settings().geography().places().stream().anyMatch(place -> place.site().equals(line));
- return struck(FaultLine.Target.GATEWAY, gateway, "kill", "pause", "isolate").union(hasCoordinators ? Spans.NONE : lineDown(line)); }
+        boolean hasCoordinators = scenario.settings().geography().places().stream()
+                .anyMatch(place -> place.site().equals(line));
+        return struck(FaultLine.Target.GATEWAY, gateway, "kill", "pause", "isolate")
+                .union(hasCoordinators ? Spans.NONE : lineDown(line));
+    }
 
- private Spans lineDown(String line) { return struck(FaultLine.Target.LINE, line, "cut"); }
+    private Spans lineDown(String line) {
+        return struck(FaultLine.Target.LINE, line, "cut");
+    }
 
     private Spans struck(FaultLine.Target target, String name, String... actions) {
         List<Spans.Span> spans = new ArrayList<>();

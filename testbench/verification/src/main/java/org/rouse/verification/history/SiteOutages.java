@@ -1,24 +1,25 @@
 package org.rouse.verification.history;
 
-import java.util.stream.Collectors;
-import org.rouse.record.FaultLine;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.rouse.rules.Line;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.rules.Names;
-import org.rouse.site.Place;
-import org.rouse.scenario.Request;
-import org.rouse.rules.RuleText;
-import org.rouse.scenario.Scenario;
 import java.util.Set;
-import org.rouse.site.Site;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rouse.record.FaultLine;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
+import org.rouse.scenario.Request;
+import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Wan;
+import org.rouse.site.Place;
+import org.rouse.site.Site;
+
 /**
  * When each site's shards may have been unable to serve. A site that no transaction ties to another is excused by the faults of its own
  * coordinators alone, and never by a line.
@@ -33,14 +34,16 @@ final class SiteOutages {
         site = scenario.site();
         Map<String, Place> all = Wan.of(scenario).places();
         int usual = scenario.settings().replicas();
-        Spans lines = all.values().stream().map(Place::site).distinct().map(lineDown).reduce(Spans.NONE, Spans::union);
+        Spans lines =
+                all.values().stream().map(Place::site).distinct().map(lineDown).reduce(Spans.NONE, Spans::union);
         site.buildings().stream().map(site::residence).distinct().forEach(residence -> {
             Map<String, Place> there = new LinkedHashMap<>(all);
             there.values().removeIf(place -> !place.site().equals(residence.site()));
             boolean central = residence.site().equals(Place.DATA_CENTRES);
             boolean borrows = central && there.size() < usual;
             int replicas = residence.replicas() > 0 ? residence.replicas() : central ? usual : 3;
-            Spans lacking = Majority.lacking(faults, borrows ? all : there, replicas).union(pauses);
+            Spans lacking =
+                    Majority.lacking(faults, borrows ? all : there, replicas).union(pauses);
             bySite.merge(residence.site(), borrows ? lacking.union(lines) : lacking, Spans::union);
         });
         anywhere = bySite.values().stream().reduce(lines, Spans::union);
@@ -57,13 +60,21 @@ final class SiteOutages {
 
     /** For work in these buildings. With none, it may be anywhere. */
     Spans of(Stream<String> buildings) {
-        List<String> sites = buildings.map(building -> site.residence(building).site()).distinct().toList();
-        return sites.size() != 1 || tied.contains(sites.get(0)) ? anywhere : bySite.getOrDefault(sites.get(0), anywhere);
+        List<String> sites = buildings
+                .map(building -> site.residence(building).site())
+                .distinct()
+                .toList();
+        return sites.size() != 1 || tied.contains(sites.get(0))
+                ? anywhere
+                : bySite.getOrDefault(sites.get(0), anywhere);
     }
 
     private void tie(List<Line> lines) {
-        Set<String> sites = lines.stream().map(Line::bag).filter(bag -> bag != null && !Names.belongsToNoBuilding(bag))
-                .map(bag -> site.residence(Names.building(bag)).site()).collect(Collectors.toSet());
+        Set<String> sites = lines.stream()
+                .map(Line::bag)
+                .filter(bag -> bag != null && !Names.belongsToNoBuilding(bag))
+                .map(bag -> site.residence(Names.building(bag)).site())
+                .collect(Collectors.toSet());
         if (sites.size() > 1) {
             tied.addAll(sites);
         }

@@ -6,6 +6,8 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
 import org.rouse.rules.Names;
 import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
@@ -75,8 +78,9 @@ public final class HistoryCommand implements Callable<Integer> {
         Instant from = instant(since);
         Instant to = until == null ? null : instant(until);
         RouseClient client = cluster.client();
+        Status status = client.status();
         Recollection recalled = new Recollection(
-                client.status().buildingsWithHistory(),
+                status.buildingsWithHistory(),
                 limit,
                 (building, most, before) -> client.history(building, name, from, to, most, before));
         Actions actions = client.actions(name, from, to, limit);
@@ -92,6 +96,14 @@ public final class HistoryCommand implements Callable<Integer> {
                     "This may not be all: the record up to " + actions.forgottenUntil()
                             + " is not whole. Old acknowledgements and edits make room for new ones, and a backup has no history.");
         }
+        Set<String> unseen = new TreeSet<>(actions.missing());
+        status.buildings().stream()
+                .filter(Status.Building::outOfReach)
+                .forEach(building -> unseen.add(building.name()));
+        if (!unseen.isEmpty()) {
+            output.progress("This is not all: these are kept at a site that cannot be reached: "
+                    + String.join(", ", unseen) + ".");
+        }
         boolean cut = recalled.isCut()
                 || recalled.decisions().size() + actions.actions().size() > limit
                 || actions.actions().size() == limit;
@@ -99,7 +111,7 @@ public final class HistoryCommand implements Callable<Integer> {
             output.progress("This may not be all: it stops at the newest " + limit
                     + ". Take the rest with --until, or a higher --limit.");
         }
-        return recalled.missed().isEmpty() && actions.forgottenUntil() == null && !(cut && csv)
+        return recalled.missed().isEmpty() && unseen.isEmpty() && actions.forgottenUntil() == null && !(cut && csv)
                 ? Exit.FINE
                 : Exit.FAILED;
     }

@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = "Show the coordinators, the buildings and their alarms.",
-        footer = "%nIt exits with 1 if a building has no leader, or neither a site nor the catalog's leader is known.")
+        footer =
+                "%nIt exits with 1 if a building has no leader or is out of reach, or neither a site nor the catalog's leader is known.")
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
     private static final int ALARMS_SHOWN = 20;
@@ -90,7 +91,7 @@ public final class StatusCommand implements Callable<Integer> {
         for (Status.Building building : status.buildings()) {
             String leader = building.leader();
             if (leader == null) {
-                rows.add(building.name(), "NONE");
+                rows.add(building.name(), building.outOfReach() ? "OUT OF REACH" : "NONE");
             } else {
                 rows.add(
                         building.name(),
@@ -120,7 +121,7 @@ public final class StatusCommand implements Callable<Integer> {
     private static String notes(Status status) {
         StringBuilder notes = new StringBuilder();
         for (Status.Building building : status.buildings()) {
-            if (building.leader() == null && building.waitingFor() != null) {
+            if (building.leader() == null && !building.outOfReach() && building.waitingFor() != null) {
                 notes.append("\n" + building.name() + ": " + building.waitingFor());
             }
         }

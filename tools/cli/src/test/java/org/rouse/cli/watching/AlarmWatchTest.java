@@ -52,7 +52,7 @@ class AlarmWatchTest {
                 .map(kind -> new Status.Alarm(kind, "b1/x", "", null, "c1", 1, true, true, false, false, null, null))
                 .toList();
         return new Status.Building(
-                "b1", null, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
+                "b1", null, false, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
                 alarms);
     }
 }

@@ -1,0 +1,137 @@
+package org.rouse.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Tokens;
+import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.Question;
+import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.messages.proto.BarredToken;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.TokenRoll;
+import org.rouse.messages.proto.Warrant;
+import org.rouse.rules.Names;
+import org.rouse.site.Place;
+
+/**
+ * Revokes tokens at a site that cannot reach the catalog.
+ *
+ * <p>Each of the site's shards logs the token as barred, and refuses it from then on. A node learns of that from its replicas, or by asking
+ * while it is alone, and takes the revocation to the catalog once it can. A shard forgets it when its roll lacks the token anyway.
+ */
+final class SiteRevocations {
+    private static final long LOOK_EVERY_US = 1_000_000;
+
+    private final Hosting hosting;
+    private final Map<Long, BarredToken> barred = new ConcurrentHashMap<>();
+
+    SiteRevocations(Hosting hosting) {
+        this.hosting = hosting;
+    }
+
+    /** Any thread may call it. */
+    void learn(List<BarredToken> tokens) {
+        tokens.forEach(token -> barred.putIfAbsent(token.getWarrant().getToken(), token));
+    }
+
+    /** Any thread may ask. */
+    boolean bars(String hash) {
+        return !barred.isEmpty() && barred.containsKey(Tokens.shortened(hash));
+    }
+
+    /** It always fails, since the rest of the cluster has yet to hear. The failure says where the revocation holds. */
+    CompletableFuture<Void> revoke(String name, String by, Warrant asker) {
+        Directory directory = hosting.directory();
+        List<StoredToken> others = directory.getTokensList().stream()
+                .filter(token -> !token.getName().equals(name) && !bars(token.getHash()))
+                .toList();
+        StoredToken target = directory.getTokensList().stream()
+                .filter(token -> token.getName().equals(name))
+                .findFirst()
+                .orElse(null);
+        String here = Place.describe(hosting.reach().ownSite());
+        List<String> buildings = ownBuildings();
+        if (target == null || buildings.isEmpty()) {
+            return CompletableFuture.failedFuture(new OutOfReachException("nothing was changed: " + here
+                    + (target == null ? " knows no token named " + Names.quoted(name) : " keeps no building")
+                    + ", and cannot reach the data centres"));
+        }
+        if (others.stream().noneMatch(token -> token.getRole().equals(TokenGrant.Role.ADMIN.name()))) {
+            return CompletableFuture.failedFuture(new MistakeException(
+                    name + " is the last admin token at " + here + ", and none can be made until its line is back"));
+        }
+        ShardRequest.Builder order = ShardRequest.newBuilder().setWarrant(asker);
+        order.getBarBuilder()
+                .addBarredBuilder()
+                .setWarrant(Tokens.warrant(target.getHash(), directory.getVersion()))
+                .setBy(by);
+        Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
+        buildings.forEach(building -> replies.put(building, ask(building, order)));
+        return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    if (replies.values().stream().anyMatch(reply -> reply.join().getRevoked())) {
+                        throw new RevokedException();
+                    }
+                    replies.values().removeIf(reply -> reply.join().hasBarred());
+                    if (!replies.isEmpty()) {
+                        throw new UnavailableException("the revocation may not hold yet in "
+                                + String.join(", ", replies.keySet()) + "; ask again");
+                    }
+                    throw new OutOfReachException(
+                            name + " is revoked at " + here
+                                    + ", which cannot reach the data centres. Elsewhere it works until the line is back, or it is revoked there too");
+                });
+    }
+
+    /** Runs on the node's first loop, for good. */
+    void watch() {
+        if (hosting.isAlone()) {
+            ownBuildings().stream().findFirst().ifPresent(building -> {
+                var unused = ask(building, ShardRequest.newBuilder().setBar(TokenRoll.getDefaultInstance()));
+            });
+        } else if (!barred.isEmpty()) {
+            hosting.directory().getTokensList().forEach(this::reportIfBarred);
+        }
+        hosting.loop().after(LOOK_EVERY_US, this::watch);
+    }
+
+    /** It asks with the barred token's own warrant, so it cannot hit a later token of that name. */
+    private void reportIfBarred(StoredToken token) {
+        BarredToken known = barred.get(Tokens.shortened(token.getHash()));
+        if (known != null) {
+            CatalogRequest.Builder request = CatalogRequest.newBuilder()
+                    .setId(hosting.randomId())
+                    .setBy(known.getBy())
+                    .setWarrant(known.getWarrant())
+                    .setRevokeToken(token.getName());
+            hosting.call(
+                    Directories.CATALOG,
+                    Question.newBuilder().setCatalog(request).build(),
+                    result -> {});
+        }
+    }
+
+    private CompletableFuture<ShardReply> ask(String building, ShardRequest.Builder request) {
+        CompletableFuture<ShardReply> reply = new CompletableFuture<>();
+        hosting.call(building, Question.newBuilder().setShard(request).build(), result -> {
+            learn(result.getShard().getBarred().getBarredList());
+            reply.complete(result.getShard());
+        });
+        return reply;
+    }
+
+    /** A building that is moving counts where it can be reached. */
+    private List<String> ownBuildings() {
+        return hosting.directory().getShardsList().stream()
+                .map(Placement::getGroup)
+                .filter(building -> hosting.siteHiding(building) == null)
+                .toList();
+    }
+}
