@@ -1,12 +1,6 @@
-# Some rare histories of a room still get a wrong record (open)
+# Some rare histories of a room got a wrong record
 
 **Found by.** `rouse soak --rooms --from 200001`. Eleven of its 5,000 seeds failed, and other sweeps found a few more. None fired early, or twice without saying so.
-
-**What is left.** A `safety` rule has fired, and a second detector comes to fit while the first is cut off. All coordinators go down while the rule waits for the first.
-The next leader judges the old steps, records `may_have_missed`, and leaves them behind. The mark still says that the match has fired, so the rule does not fire for the second detector.
-It is seed 201663's third rule, which its other failure hid. A mend must carry the open takeover into the new timeline.
-
-Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor that nothing kept from being heard. It was not traced, and has no test yet.
 
 ## Mended
 
@@ -29,6 +23,8 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 | 114 | Below `safety` nobody confirmed a break, so one that a dead detector filled gave a repeat with no flag. The judge excused that. | Every rule asks, and flags what is unanswered. The excuse is gone. |
 | 500004 | A gateway answered a probe for a sensor that had said it would go on listening. It had died since, so a false watermark hid the next match. | Such an answer says `presumed` and is no watermark, and the sensor is asked. |
 | 500224 | Two late matches were sure misses, although a wiped alternative may have joined them. | A blind line bounds no match. |
+| 201663, third rule | A `safety` rule was asking a cut-off detector when all coordinators went down. The next leader left the old steps behind, so it did not fire for the second detector. | The open takeover becomes the first steps of the new timeline. They are logged, so a further outage keeps it too. |
+| 400066 | An edit cut short the question to a sound sensor, and the record blamed that sensor. | The doubt is real, and stays. It gives the edit as its cause, and names only devices that are out of touch. `honest-doubt` accepts a doubt with no name at an edit of its rule. |
 | three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
 
 ## Wrong guesses
@@ -36,10 +32,7 @@ Of 1,000 new rooms from seed 400001, one fails: in 400066 a doubt names a sensor
 - *Take the outage's length off a guessed time.* In 300434 the log had no length for it, so the step moved by a microsecond.
 - *Any late start beside a forgotten line is a doubt.* A second detector that fitted in an outage then got a false record. It is one only if the match needs the forgotten line.
 - *It is no doubt if a match stands at that time.* The forgotten line may have cleared and fitted again, as in 201663.
+- *Carry the takeover with its old time.* Readings from the outage seem older than it, and would be squeezed in behind it. It is put before all times instead. Not built.
+- *Let an edited rule finish its questions.* The log forgets its steps at the edit, so a failover would then lose the records in silence. Not built.
 
-**Tests.** `OpenMatchBugsTest` has each kind, and the two open ones as expected failures. Several are named by seed, so a change to the generator must first turn them into scenarios.
-
-## Found since, and not traced
-
-At `00dc0371`, none of these has a test yet.
-
+**Tests.** `OpenMatchBugsTest` has each kind. Several are named by seed, so a change to the generator must first turn them into scenarios.

@@ -42,7 +42,7 @@ possible order is entered by some change, so "true throughout" needs no search o
 |---|---|---|
 | The matching of 0.3.0, rooms | 600 | 28: 16 lost in silence, 11 false `missed`, 1 repeat |
 | The first timeline, rooms | 1,500 | 8, of which two were the judge's |
-| The timeline as it stands, rooms | 5,000 | 11, since [mended but for one](bug-rare-histories-get-a-wrong-record.md) |
+| The timeline as it stands, rooms | 5,000 | 11, since [mended](bug-rare-histories-get-a-wrong-record.md) |
 | The matching of 0.3.0, ordinary seeds | 1,000 | 2: `when for` on an event recorded one match too many |
 
 On a record of 4,000 devices and 14,000 commits, `rouse verify` took 5.8 s with the new checks and 7.2 s with the old, each once on a busy machine. So their cost did not show.

@@ -1,6 +1,9 @@
 package org.rouse.shard.firing;
 
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Priority;
 import org.rouse.shard.firing.MatchTimeline.Match;
+import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 
@@ -12,7 +15,10 @@ final class DerivedMatches {
     final Inquiries inquiries;
     final Verdicts verdicts;
 
-    /** Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind. */
+    /**
+     * Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind,
+     * but for a takeover for which a {@code safety} rule has yet to fire.
+     */
     static DerivedMatches of(Trigger trigger, MatchTimeline.Sight sight, long startUs) {
         // A rule that starts now has steps in the log only if it was set aside, and nobody has followed them since.
         RulePast past = startUs == Track.EVER_US
@@ -23,9 +29,23 @@ final class DerivedMatches {
         }
         DerivedMatches old = new DerivedMatches(trigger, past, sight, startUs);
         old.takeovers.follow(null);
-        old.verdicts.judgeAll();
+        Takeover owed = trigger.rule.priority() == Priority.SAFETY ? old.takeoverSinceCommit() : null;
+        if (owed != null) {
+            old.history.settle(owed.atUs());
+        }
+        old.verdicts.judgeAfterOutage();
         old.inquiries.stop();
-        return new DerivedMatches(trigger, RulePast.getDefaultInstance(), sight, startUs);
+        DerivedMatches fresh = new DerivedMatches(trigger, RulePast.getDefaultInstance(), sight, startUs);
+        if (owed != null) {
+            fresh.timeline.beginWith(owed, old.timeline);
+        }
+        return fresh;
+    }
+
+    private @Nullable Takeover takeoverSinceCommit() {
+        Match match = timeline.current();
+        Mark commit = match == null ? null : history.commitIn(match);
+        return match == null || commit == null ? null : takeovers.lasting(match, commit);
     }
 
     private DerivedMatches(Trigger trigger, RulePast past, MatchTimeline.Sight sight, long startUs) {

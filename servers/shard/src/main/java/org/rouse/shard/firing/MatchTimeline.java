@@ -19,6 +19,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.RulePast;
@@ -128,6 +129,31 @@ final class MatchTimeline {
         } else {
             extend(horizonUs, eventsOf(sight));
         }
+    }
+
+    /**
+     * Puts a takeover from before an outage ahead of the first steps. No later reading can be set beside it, so it precedes them all,
+     * its carriers count as blind, and its timer counts from now.
+     */
+    void beginWith(Takeover takeover, MatchTimeline old) {
+        for (int index = 0; index < tracks.size(); index++) {
+            Track was = old.tracks.get(index);
+            Step before = was.at(takeover.atUs() - 1);
+            boolean carried = takeover.carriers().contains(was);
+            List<Step> steps = new ArrayList<>(List.of(before.dated(Track.EVER_US, false)));
+            if (carried || (was.equals(takeover.joiner()) && takeover.before() == Track.Watch.BLIND)) {
+                steps.add(new Step(Track.EVER_US + 1, before.tuples(), before.isCrowded(), false, Track.Watch.BLIND));
+            }
+            if (!carried && was.stepsAt(takeover.atUs())) {
+                steps.add(was.at(takeover.atUs()).dated(Track.EVER_US + 2, false));
+            }
+            if (carried || was.last().atUs() > takeover.atUs()) {
+                steps.add(was.last().dated(Track.EVER_US + 3, false));
+            }
+            tracks.get(index).beginAgain(steps);
+        }
+        newestUs = truth.times(horizonUs, OPEN).last();
+        headBeganUs = tenure.steadyUs();
     }
 
     static List<Effect.Take> eventsIn(List<Effect> effects) {

@@ -85,7 +85,7 @@ final class MatchTrigger extends Trigger {
             derived.history.settle(match.beginUs());
             return;
         }
-        Takeover takeover = lastingTakeover(derived, match, commit);
+        Takeover takeover = derived.takeovers.lasting(match, commit);
         boolean isAsking = takeover != null
                 && (commit != null || dwellUs() > 0)
                 && derived.inquiries.awaitsCarrier(takeover, commit == null && timer.isNearlyDue(derived, match));
@@ -155,19 +155,6 @@ final class MatchTrigger extends Trigger {
                     last.toBuilder().setFiredSteadyUs(match.beginUs()).build());
         }
         return derived.history.commitIn(match);
-    }
-
-    /** The newest in this match since its commit, if that still keeps the match up by itself. */
-    private static @Nullable Takeover lastingTakeover(DerivedMatches derived, Match match, @Nullable Mark commit) {
-        Takeover newest = null;
-        for (Takeover takeover : derived.takeovers.open()) {
-            if (takeover.lasts()
-                    && match.contains(takeover.atUs())
-                    && (commit == null || (takeover.atUs() > commit.getFiredSteadyUs() && takeover.mayBeANewMatch()))) {
-                newest = takeover;
-            }
-        }
-        return newest;
     }
 
     /** Settles on the values that the actions use, and cancels a firing that has others. */

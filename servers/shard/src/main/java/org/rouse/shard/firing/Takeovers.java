@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Track.Step;
+import org.rouse.shard.proto.Mark;
 
 /**
  * Finds where one match may be two, since an unknown time lies between two in which the lines are surely met.
@@ -77,6 +78,20 @@ final class Takeovers {
     /** Those that nobody has vouched for, oldest first. */
     List<Takeover> open() {
         return open;
+    }
+
+    /** The newest in this match since its commit, if that still keeps the match up by itself. */
+    @Nullable
+    Takeover lasting(Match match, @Nullable Mark commit) {
+        Takeover newest = null;
+        for (Takeover takeover : open) {
+            if (takeover.lasts()
+                    && match.contains(takeover.atUs())
+                    && (commit == null || (takeover.atUs() > commit.getFiredSteadyUs() && takeover.mayBeANewMatch()))) {
+                newest = takeover;
+            }
+        }
+        return newest;
     }
 
     /**

@@ -113,6 +113,12 @@ final class Track {
         add(first);
     }
 
+    /** Replaces the first step, which the log does not have yet. */
+    void beginAgain(List<Step> first) {
+        steps.clear();
+        first.forEach(this::add);
+    }
+
     void resume(RulePast.Line logged) {
         logged.getStepsList().forEach(step -> steps.add(Step.of(step)));
         loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;

@@ -205,7 +205,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         restoreWait.stop();
         cancel(why);
         if (matches != null) {
-            matches.verdicts.judgeAll();
+            matches.verdicts.judgeAtRetirement();
             matches.inquiries.stop();
         }
     }

@@ -40,7 +40,13 @@ final class Verdicts {
     /** For each line, the late step that last got a record while it still held. Its end needs no other. */
     private final Map<Track, Long> judgedStartsUs = new HashMap<>(0);
 
-    private boolean isFinal;
+    private Stage stage = Stage.MAY_WAIT;
+
+    private enum Stage {
+        MAY_WAIT,
+        STEPS_ARE_GOING,
+        RULE_IS_GOING
+    }
 
     Verdicts(Trigger trigger, MatchHistory history, Takeovers takeovers, Inquiries inquiries) {
         this.trigger = trigger;
@@ -88,9 +94,15 @@ final class Verdicts {
         return neededUs;
     }
 
-    /** The rule or its steps are about to go, so nothing can be waited for. */
-    void judgeAll() {
-        isFinal = true;
+    /** The steps are about to go, so nothing can be waited for. */
+    void judgeAfterOutage() {
+        stage = Stage.STEPS_ARE_GOING;
+        judge();
+    }
+
+    /** The rule is about to go, and the log forgets its steps with it, so nothing can be waited for. */
+    void judgeAtRetirement() {
+        stage = Stage.RULE_IS_GOING;
         judge();
     }
 
@@ -125,7 +137,9 @@ final class Verdicts {
                 || timeline.truth.holds(fromUs, isForgotten)) {
             return true;
         }
-        if (track.isUnheardAt(fromUs + dwellUs) && !isFinal && inquiries.awaitsVerdict(fromUs, List.of(track.bag()))) {
+        if (track.isUnheardAt(fromUs + dwellUs)
+                && stage == Stage.MAY_WAIT
+                && inquiries.awaitsVerdict(fromUs, List.of(track.bag()))) {
             return false;
         }
         judgedStartsUs.put(track, fromUs);
@@ -214,11 +228,11 @@ final class Verdicts {
             boolean isSure = isSure(match);
             List<String> unheard =
                     isSure && surelyBegan(match) ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
-            if (!unheard.isEmpty() && !isFinal && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
+            if (!unheard.isEmpty() && stage == Stage.MAY_WAIT && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
                 return false;
             }
             if (!isSure && !unheard.isEmpty()) {
-                failures.mayHaveMissed(rule, FailureLog.wentUnheard(unheard), unheard, needsRecord);
+                lacksAnswers("", unheard, needsRecord);
             } else if (isShortByTheDate(match)) {
                 failures.mayHaveMissed(
                         rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
@@ -322,10 +336,10 @@ final class Verdicts {
         if (isSettledAfter || !isSettledBefore) {
             return isSettledAfter || takeover.before() != Track.Watch.BLIND;
         }
-        if (!isFinal && inquiries.awaitsCarrier(takeover, false)) {
+        if (stage == Stage.MAY_WAIT && inquiries.awaitsCarrier(takeover, false)) {
             return false;
         }
-        if (takeover.lasts() && !isFinal && rule.priority() == Priority.SAFETY) {
+        if (takeover.lasts() && stage == Stage.MAY_WAIT && rule.priority() == Priority.SAFETY) {
             return history.commitIn(match) == null;
         }
         long lastedUs = Math.min(takeover.untilUs(), tenure.steadyUs()) - takeover.atUs();
@@ -335,13 +349,27 @@ final class Verdicts {
         if (lastedUs < Math.max(dwellUs, takeover.before() == Track.Watch.BLIND ? FIRST_READING_US : 0)) {
             return !takeover.lasts();
         }
-        failures.mayHaveMissed(
-                rule,
-                "the match before it may have ended while " + FailureLog.wentUnheard(takeover.unheard()),
-                takeover.unheard(),
-                true);
+        String doubt = "the match before it may have ended while ";
+        if (takeover.before() == Track.Watch.OBSERVED && takeover.awaited().equals(takeover.carriers())) {
+            lacksAnswers(doubt, takeover.unheard(), true);
+        } else {
+            failures.mayHaveMissed(rule, doubt + FailureLog.wentUnheard(takeover.unheard()), takeover.unheard(), true);
+        }
         history.settle(takeover.atUs());
         return true;
+    }
+
+    /** An edit cuts the questions short, so it blames only the devices that are known to be out of touch. */
+    private void lacksAnswers(String doubt, List<String> asked, boolean needsRecord) {
+        List<String> silent = stage == Stage.RULE_IS_GOING
+                ? asked.stream()
+                        .filter(bag -> trigger.firings.watermarks.wasLostBy(bag, Long.MAX_VALUE))
+                        .toList()
+                : asked;
+        String cause = silent.isEmpty()
+                ? "its other lines had yet to be heard, and the rule was changed before they were"
+                : FailureLog.wentUnheard(silent);
+        failures.mayHaveMissed(rule, doubt + cause, silent, needsRecord);
     }
 
     /** A commit after a blind time may not be for the match that was due before it. */

@@ -3,9 +3,9 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.rules.Priority;
 import org.rouse.simulation.soak.Soak;
@@ -178,7 +178,6 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = "rare-histories-get-a-wrong-record", failsWith = "Expected size: 2 but was: 1")
     void aSafetyRuleFiresForASecondDetectorThoughAllCoordinatorsGoDownWhileItAsksTheFirst() {
         Stage stage = stage("priority safety; when; rd any a/s-* (\"v\", > 0)")
                 .sample(18_000, "a/s-3", 1, "")
@@ -191,7 +190,23 @@ class OpenMatchBugsTest {
     }
 
     @Test
-    @KnownBug(name = "rare-histories-get-a-wrong-record", failsWith = "honest-doubt")
+    void aSecondDetectorsTimerStartsAgainAtEachOutageAndItsCommitNamesTheFirstDetector() {
+        Stage stage = stage("priority safety; when for 10s; rd any a/s-* (\"v\", > 0)")
+                .sample(18_000, "a/s-3", 1, "")
+                .fault("at: 68s, do: jam, target: device a/s-3, for: 48s")
+                .sample(72_000, "a/s-3", 0, "")
+                .sample(102_000, "a/s-1", 1, "")
+                .fault("at: 104s, do: kill, target: coordinators, for: 24s")
+                .fault("at: 137s, do: kill, target: coordinators, for: 23s");
+
+        List<Attempt> commits = stage.play(300).commits("purge");
+
+        assertThat(commits).hasSize(2);
+        assertThat(commits.get(1).decidedUs()).isGreaterThan(170_000_000);
+        assertThat(commits.get(1).doubt().unheard()).containsExactly("a/s-3");
+    }
+
+    @Test
     void anEditOfARuleOnARestlessSensorNamesNobodyAsUnheard() {
         assertThat(Soak.runRoom(400066, null).failures()).isEmpty();
     }

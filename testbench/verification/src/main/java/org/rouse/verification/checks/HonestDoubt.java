@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
@@ -88,8 +89,14 @@ final class HonestDoubt {
         if (matches == null) {
             return null;
         }
-        RoomTimeline hopeful = matches.realWithout(doubt.unheard());
+        boolean isCutShort = isCutShortByAnEdit(rule, matches, attempt);
+        RoomTimeline hopeful = matches.realWithout(rule.when().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .filter(bag -> doubt.unheard().contains(bag) || (isCutShort && wasUnheard(bag, fromUs, untilUs)))
+                .toList());
         if (doubt.unheard().isEmpty()
+                && !isCutShort
                 && !nodeFaults.touches(fromUs, untilUs)
                 && hopeful.after(fromUs, untilUs).stream().noneMatch(moment -> moment.truth() == Truth.DOUBT)) {
             return "is in doubt, and names nobody who was unheard";
@@ -102,6 +109,15 @@ final class HonestDoubt {
         return possible || nodeFaults.touches(fromUs, untilUs)
                 ? null
                 : "may have missed a match, and the bags that were heard rule one out";
+    }
+
+    /** Whether the rule was edited as this was recorded, while its lines may still have been asked about a change. */
+    private boolean isCutShortByAnEdit(Rule rule, Matches matches, Attempt attempt) {
+        long atUs = attempt.decidedUs();
+        long askedUs = atUs - RECORDED_WITHIN_US;
+        return attempt.missed()
+                && history.outages().on(rule, "edit").touches(atUs - ANSWERS_WITHIN_US, atUs + history.slackUs())
+                && matches.witnessed(null).possible().stream().anyMatch(stretch -> stretch.latestEndUs() >= askedUs);
     }
 
     /** When the commit before this one saw its match, or {@link Spans#FOREVER_US} if this is the first. */
