@@ -71,4 +71,4 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 
 A `safety` `put` freed the rules that waited for the holds which it ended, and they undid it. [That is mended](bug-waiting-rule-undoes-safety.md).
 
-A hold that comes after a commit takes its output, as it must. Only a standing invariant between outputs could keep dampers and fan together then.
+A hold that comes after a commit takes its output, as it must. Only [an interlock](interlocks.md) keeps dampers and fan together then.

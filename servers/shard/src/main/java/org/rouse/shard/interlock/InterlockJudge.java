@@ -14,8 +14,8 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Interlock;
+import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Condition;
@@ -30,6 +30,8 @@ import org.rouse.tuples.Value;
  * that one sees these ops as undecided, pending or owed.
  */
 public final class InterlockJudge {
+    private static final String OPENING = "the interlock ";
+
     private final Interlock interlock;
     private final Map<List<String>, PlayedOutput> outputs = new LinkedHashMap<>();
     private final IdentityHashMap<Interlock.Term, List<PlayedOutput>> byTerm = new IdentityHashMap<>();
@@ -77,12 +79,12 @@ public final class InterlockJudge {
         return null;
     }
 
+    /** The name may be a template's. */
     public static boolean wasRefusedBy(String interlock, Decision decision) {
-        return decision.getReason() == Reason.NOK && decision.getDetail().startsWith(opening(interlock));
-    }
-
-    private static String opening(String interlock) {
-        return "the interlock " + interlock + " forbids ";
+        return decision.getDetail().startsWith(OPENING)
+                && Names.standsFor(
+                        interlock,
+                        decision.getDetail().substring(OPENING.length()).split(" ", 2)[0]);
     }
 
     private @Nullable Refusal play(List<Op> stage, Collection<List<Op>> later) {
@@ -127,7 +129,8 @@ public final class InterlockJudge {
     /** All the transaction's ops have been played. */
     private Refusal refusal(Move move, List<PlayedOutput.Risk> others) {
         String line = "'" + RuleText.print(List.of(Ops.line(move.op))).strip() + "'";
-        String words = opening(interlock.name()) + move.output.device + " at " + move.output.tuple(move.value);
+        String words =
+                OPENING + interlock.name() + " forbids " + move.output.device + " at " + move.output.tuple(move.value);
         if (others.isEmpty()) {
             return new Refusal(move.output.device, words, false);
         }

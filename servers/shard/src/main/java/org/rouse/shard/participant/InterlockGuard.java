@@ -77,10 +77,11 @@ final class InterlockGuard {
             List<Op> ops = requireNonNull(concerned.get(interlock.name()));
             InterlockJudge.Refusal refusal = judge(branch, interlock, ops, other -> true);
             if (refusal != null && !interlock.exempts(branch.request.getSafetyRule())) {
-                if (refusal.passes()) {
+                boolean passes = refusal.passes() || judge(branch, interlock, ops, other -> false) == null;
+                if (passes) {
                     hasten(branch, interlock, ops);
                 }
-                return stop(branch, refusal);
+                return stop(branch, refusal, passes);
             }
             if (refusal != null) {
                 passed.add(interlock.name());
@@ -105,8 +106,8 @@ final class InterlockGuard {
     }
 
     /** The first refusal is on record at once. A rule's later attempts wait, as for a hold, and so does a stage that is owed. */
-    private static Progress stop(Branch branch, InterlockJudge.Refusal refusal) {
-        boolean waits = refusal.passes()
+    private static Progress stop(Branch branch, InterlockJudge.Refusal refusal, boolean passes) {
+        boolean waits = passes
                 || branch.request.getFollowUp()
                 || (!branch.request.getForClient() && branch.request.getHeldUp().hasSinceSteadyUs());
         return branch

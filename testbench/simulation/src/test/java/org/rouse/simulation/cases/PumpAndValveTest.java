@@ -97,6 +97,17 @@ class PumpAndValveTest {
     }
 
     @Test
+    void aSafetyStopIsNotRefusedForAnUndecidedCommandBeneathTheHoldThatItEnds() {
+        Played played = plant("")
+                .request(2_000, "hold", MANUAL, lines("hold a/pump ('v', 0)"))
+                .request(6_000, "run", NORMAL, lines(RUN))
+                .request(6_005, "stop", SAFETY, lines("put a/pump ('v', 0)"))
+                .play(15);
+
+        assertThat(played.result("stop").committed()).isTrue();
+    }
+
+    @Test
     void theValveStaysOpenThroughAFailoverUntilThePumpHasAppliedItsStop() {
         Played played = plant("")
                 .rules(rule("stop", "put a/pump ('v', 0)"))

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.record.DeviceLine;
+import org.rouse.rules.Priority;
 
 /** A kitchen whose fan is held from 2 s on, and in which gas leaks at 20 s. A single quote stands for a double one. */
 class SafetyStandsTest {
@@ -128,6 +129,22 @@ class SafetyStandsTest {
                 .play(60);
 
         assertOpensOnlyAfter50s(played, "a/gas");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "hold"})
+    void aStageThatAHoldKeptWaitingUndoesNoSafetyPut(String verb) {
+        Played played = kitchen(
+                        "rd a/hob ('v', > 0)",
+                        "put b/gas ('v', 1); then; put a/fan ('v', 0); " + verb + " a/gas ('v', 1)",
+                        "put a/gas ('v', 0)")
+                .sample(5_000, "a/hob", 1, "")
+                .fault("when: decided cook, after: 1s, do: jam, target: device b/gas, for: 5s")
+                .request(7_000, "vent", Priority.SAFETY, lines("hold a/fan ('v', 9) for 20s"))
+                .play(60);
+
+        assertThat(played.commits("cook")).hasSize(1);
+        assertThat(played.moves("a/gas")).containsExactly(0L);
     }
 
     @Test
