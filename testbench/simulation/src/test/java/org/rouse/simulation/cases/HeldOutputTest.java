@@ -445,4 +445,18 @@ class HeldOutputTest {
     static String lines(String text) {
         return text.replace('\'', '"');
     }
+
+    @Test
+    void aHoldThatItsOwnPartReleasesIsNotApartAfterAPowerCut() {
+        Stage stage = lab().request(
+                        2_000,
+                        "pulse",
+                        NORMAL,
+                        lines("hold a/fan ('v', 1) for 2s; hold a/damper ('v', 1) for 2s; release a/fan ('v')"))
+                .fault("at: 3s, do: kill, target: device a/fan, for: 6s");
+        CompletableFuture<List<String>> alarms = stage.alarmTextsAt(50_000, "apart");
+        stage.play(100);
+
+        assertThat(alarms.join()).isEmpty();
+    }
 }

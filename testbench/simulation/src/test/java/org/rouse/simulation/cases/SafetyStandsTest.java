@@ -148,6 +148,20 @@ class SafetyStandsTest {
     }
 
     @Test
+    void aSupersededMatchWhoseEndIsLostWithItsSensorsFlashDoesNotFire() {
+        Played played = kitchen("rd a/hob ('v', > 0)", COOK, SHUT)
+                .sample(5_000, "a/hob", 1, "")
+                .sample(26_000, "a/hob", 0, "")
+                .sample(27_000, "a/hob", 1, "")
+                .fault("at: 25s, do: jam, target: device a/hob, for: 5s")
+                .fault("at: 28s, do: wipe, target: device a/hob, for: 1s")
+                .play(150);
+
+        assertThat(played.attempts("cook").stream().map(Played::story))
+                .endsWith("superseded", "may have missed [a/hob]");
+    }
+
+    @Test
     void aRequestThatWaitedAbortsAndNamesTheSafetyRule() {
         Stage stage = kitchen("rd a/hob ('v', > 0)", COOK, SHUT).request(10_000, "cook", 25_000, lines(COOK));
         CompletableFuture<Decision> answer = stage.decisionAt(23_000, "cook");

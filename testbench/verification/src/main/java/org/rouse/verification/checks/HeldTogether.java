@@ -152,7 +152,14 @@ final class HeldTogether {
                 .findFirst()
                 .orElse(hold);
         String device = hold.device();
+        HoldStack left = new HoldStack();
+        part.ops().stream()
+                .filter(each -> each.claim() != null
+                        && DeviceHistory.point(each.tuple()).equals(DeviceHistory.point(hold.tuple())))
+                .forEach(each -> left.claim(each, 0, 0));
+        boolean outlastsItsPart = left.remove(hold.id()) != null;
         if (next.event() == DeviceLine.Event.BOOT
+                && outlastsItsPart
                 && next.atUs() > stage.latestUs() + lastsUs(part, hold) + 2 * marginUs(part, hold)
                 && !mayHaveLostTime(stage, next.atUs())
                 && apart.stream().noneMatch(alarm -> alarm.subject().equals(device))

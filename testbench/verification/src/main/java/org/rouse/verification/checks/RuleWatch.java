@@ -65,6 +65,10 @@ final class RuleWatch {
     private long loopingUs;
     private boolean fired;
     private boolean unsure;
+
+    /** Since its last commit. */
+    private boolean wasSuperseded;
+
     private long unmetSinceUs = Spans.FOREVER_US;
     private long clearSinceUs;
     private long lastFailureUs = -Spans.FOREVER_US;
@@ -127,6 +131,7 @@ final class RuleWatch {
                 ? Math.min(2 * (commit.decidedUs() - requireNonNull(lastFiring).decidedUs()), SLOWEST_LOOP_US)
                 : 0;
         lastFiring = commit;
+        wasSuperseded = false;
         unmetSinceUs = Spans.FOREVER_US;
         fired = !Binding.consumes(rule);
         unsure = false;
@@ -135,7 +140,10 @@ final class RuleWatch {
 
     void failed(Attempt attempt) {
         // The record does not say which values or tuples a superseded match had.
-        unsure |= ThenOrder.SUPERSEDED.equals(attempt.reason());
+        if (ThenOrder.SUPERSEDED.equals(attempt.reason())) {
+            wasSuperseded = true;
+            unsure = true;
+        }
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
@@ -145,7 +153,7 @@ final class RuleWatch {
     /** The samples that ended its last match may have gone with the device's flash. */
     void deviceWiped() {
         fired = lastFiring != null && !Binding.consumes(rule);
-        unsure |= fired;
+        unsure = fired || wasSuperseded;
     }
 
     void restart(long nowUs) {
