@@ -45,7 +45,7 @@ class SitesTest(DemoCase):
         for server in self.centre + self.north:
             until("the cut to show", lambda: any(row["out_of_reach"] for row in status(server, secret)[1]["buildings"]))
 
-        self.expect(0, "committed", self.north, "txn", 'put b01/c01/lab-2/fan ("speed", 51)', "--key", "alone")
+        self.expect(0, "committed", self.north, "txn", 'put b01/c01/lab-2/fan ("speed", 51)', 'put b02/notes ("from north")', "--key", "alone")
         self.expect(0, "committed", self.north, "outcome", "alone")
         self.expect(0, "speed", self.north, "why", "b01/c01/lab-2/fan")
         self.expect(0, "1 rule disabled", self.north, "disable", "settle:b01/c01/lab-2", "--for", "1m")
@@ -62,6 +62,7 @@ class SitesTest(DemoCase):
         self.line("up")
         until("the revocation to reach the data centres", lambda: status(self.centre[0], secret)[0] == 401)
         until("the edit to reach north", lambda: self.at(self.north, "txn", "put b01/more (1)")[0] == 0)
+        until("the put to reach south", lambda: "from north" in self.at(self.centre, "rd", "b02/notes")[1])
 
 
 def status(server, secret):

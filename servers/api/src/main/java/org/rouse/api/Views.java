@@ -77,6 +77,9 @@ final class Views {
             if (op.getStage() > 0) {
                 json.writeNumberField("stage", op.getStage());
             }
+            if (op.getToOtherSite()) {
+                json.writeBooleanField("to_other_site", true);
+            }
             if (op.hasEntry()) {
                 entry(json, op.getEntry());
             }

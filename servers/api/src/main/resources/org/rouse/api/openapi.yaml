@@ -799,6 +799,7 @@ components:
       properties:
         op: {type: string, enum: [rd, get, put, none, hold, release]}
         stage: {type: integer, description: "How often `then` stands above it, if at all."}
+        to_other_site: {type: boolean, description: "Only if true: a follow-up at that site carries this put out, and gives its tuple an id."}
         bag: {type: string}
         tuple: {$ref: "#/components/schemas/Tuple"}
         id: {type: string}

@@ -21,6 +21,7 @@ import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.KeptSites;
 import org.rouse.coordinator.catalog.Revoked;
 import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.history.DecisionHistory;
@@ -52,6 +53,7 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.disk.Disk;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
@@ -103,6 +105,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private volatile Map<String, StoredToken> tokensByHash = Map.of();
     private volatile TokenRoll roll = TokenRoll.getDefaultInstance();
     private volatile long tokensVersion;
+    private volatile SiteMap siteMap = SiteMap.FLAT;
     private volatile boolean stopping;
 
     Hosting(Directory founding, NodeSettings settings, NodeResources resources, NodeListener listener) {
@@ -183,6 +186,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     NodeAlarms alarms() {
         return alarms;
+    }
+
+    @Override
+    public SiteMap siteMap() {
+        return siteMap;
     }
 
     SiteReach reach() {
@@ -342,6 +350,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         }
         transport.belongTo(newer.getCluster());
         reach.follow(newer);
+        siteMap = newer.getSiteVersion() == directory.getSiteVersion() ? siteMap : KeptSites.of(newer);
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
         newer.getTokensList().forEach(token -> tokens.put(token.getHash(), token));

@@ -70,6 +70,8 @@ final class TestCluster {
     /** For the nodes that start from now on. */
     Sizes sizes = Sizes.DEFAULT;
 
+    long heapBytes = Long.MAX_VALUE;
+
     /** Whether their cluster file has a row for the first. */
     boolean listsTheFirst = true;
     /** Where their cluster file puts the coordinators. */
@@ -191,7 +193,8 @@ final class TestCluster {
         Life life = connect(name(number));
         spareLoops.put(number, new SpareLoop(life));
         List<Loop> loops = hasSpareLoops ? List.of(life, life, spareLoop(number)) : List.of(life, life);
-        NodeResources resources = new NodeResources(loops, life::execute, life, disk(number), random.split());
+        NodeResources resources =
+                new NodeResources(loops, life, life::execute, life, disk(number), random.split(), heapBytes, () -> 0);
         nodes.put(
                 number,
                 CoordinatorNode.start(

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
 
@@ -27,6 +28,11 @@ public interface ShardHost {
     /** What this node notices of the machines that the building depends on, as alarms that clear by themselves. Any thread may ask. */
     default List<Alarm> conditions(BuildingPlan plan) {
         return List.of();
+    }
+
+    /** By this node's copy of the directory. It is the same object until the site changes. Any thread may ask. */
+    default SiteMap siteMap() {
+        return SiteMap.FLAT;
     }
 
     default Release release() {

@@ -36,6 +36,7 @@ import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.home.FollowUps;
 import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.home.ParcelReceiver;
 import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
@@ -77,6 +78,7 @@ final class ShardLeader {
     private final Participant participant;
     private final Home home;
     private final FollowUps followUps;
+    private final ParcelReceiver parcels;
     private final ForeignStarts foreignStarts;
     private final HoldEndings holdEndings;
     private final Firings firings;
@@ -127,11 +129,11 @@ final class ShardLeader {
         peers = new ShardSender(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);
-        home = new Home(tenure, peers, participant, cells);
-
+        home = new Home(tenure, peers, participant, cells, host::siteMap);
         Watermarks watermarks = new Watermarks(tenure, cells);
         firings = new Firings(tenure, home, watermarks, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
+        parcels = new ParcelReceiver(tenure, home, firings::arrived);
         holdEndings = new HoldEndings(tenure, home);
         foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
         feeds = new Feeds(tenure, peers, firings);
@@ -360,6 +362,8 @@ final class ShardLeader {
             case CONCLUSION -> foreignStarts.hear(message.getConclusion());
             case INQUIRY -> home.inquiry(building, message.getInquiry());
             case SETTLED -> home.deliveries().settled(message.getSettled());
+            case SHIPMENT -> parcels.receive(building, message.getShipment());
+            case RECEIPT -> home.parcels().received(building, message.getReceipt(), message.getGivenUpList());
             case FOLLOW -> feeds.follow(building, message.getFollow());
             case FEED -> feeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());

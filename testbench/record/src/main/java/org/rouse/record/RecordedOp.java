@@ -10,7 +10,7 @@ import org.rouse.tuples.Tuple;
  * @param id the tuple's id in its bag; ignored for {@code none}
  * @param pattern of {@code rd} and {@code none}, as {@code Pattern.toString} gives it
  * @param number the device's part, or zero in a store bag
- * @param stage how often {@code then} stands above it; above zero it is only promised
+ * @param stage how often {@code then} stands above it; above zero it is only promised. See also {@link #TO_OTHER_SITE}
  */
 public record RecordedOp(
         Verb verb,
@@ -21,6 +21,9 @@ public record RecordedOp(
         long number,
         @Nullable Claim claim,
         int stage) {
+    /** The stage of a put for another site that stands above any {@code then}. It is only promised too, but waits for nothing. */
+    public static final int TO_OTHER_SITE = 100;
+
     public RecordedOp(Verb verb, String bag, @Nullable Tuple tuple, long id, @Nullable String pattern, long number) {
         this(verb, bag, tuple, id, pattern, number, null, 0);
     }
@@ -47,6 +50,11 @@ public record RecordedOp(
         NONE,
         HOLD,
         RELEASE
+    }
+
+    /** How often {@code then} stands above its line. */
+    public int writtenStage() {
+        return stage == TO_OTHER_SITE ? 0 : stage;
     }
 
     /** Whether it is a release that no line asks for. */

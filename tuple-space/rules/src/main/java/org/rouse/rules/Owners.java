@@ -34,7 +34,8 @@ public final class Owners {
                 rule.when(),
                 removedFrom(rule.actions()),
                 otherwise == null ? null : removedFrom(otherwise),
-                rule.rest());
+                rule.rest(),
+                rule.acrossSites());
     }
 
     private static List<Line> removedFrom(List<Line> lines) {

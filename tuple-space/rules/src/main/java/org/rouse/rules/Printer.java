@@ -22,6 +22,7 @@ final class Printer {
                 + "  priority " + rule.priority().word() + "\n"
                 + "  deadline " + Durations.print(rule.deadline()) + "\n"
                 + (rule.rest().isZero() ? "" : "  at most every " + Durations.print(rule.rest()) + "\n")
+                + (rule.acrossSites() ? "  across sites\n" : "")
                 + (rule.dwell().isZero() ? "when\n" : "when for " + Durations.print(rule.dwell()) + "\n")
                 + lines(rule.when(), "  ")
                 + "do\n"

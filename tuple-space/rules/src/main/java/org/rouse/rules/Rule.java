@@ -15,6 +15,7 @@ import org.rouse.tuples.Value;
  * @param dwell how long its match must last before it fires
  * @param otherwise the lines of {@code else}, or null if it has none; with no lines it only takes the event
  * @param rest the least time between two of its commits
+ * @param acrossSites whether it says that it means to lock at several sites
  */
 public record Rule(
         String name,
@@ -24,7 +25,20 @@ public record Rule(
         List<Line> when,
         List<Line> actions,
         @Nullable List<Line> otherwise,
-        Duration rest) {
+        Duration rest,
+        boolean acrossSites) {
+    public Rule(
+            String name,
+            Priority priority,
+            Duration deadline,
+            Duration dwell,
+            List<Line> when,
+            List<Line> actions,
+            @Nullable List<Line> otherwise,
+            Duration rest) {
+        this(name, priority, deadline, dwell, when, actions, otherwise, rest, false);
+    }
+
     public Rule {
         when = List.copyOf(when);
         actions = List.copyOf(actions);

@@ -34,6 +34,7 @@ final class RuleDraft {
     private @Nullable Duration deadline;
     private @Nullable Duration rest;
     private Duration dwell = Duration.ZERO;
+    private boolean acrossSites;
     private boolean mistaken;
 
     RuleDraft(int start) {
@@ -78,6 +79,11 @@ final class RuleDraft {
     void rest(Token time) {
         requireOption("at most every", rest, time.getLine());
         rest = Durations.parse(time, "the time of at most every", Limits.DWELL);
+    }
+
+    void acrossSites(int number) {
+        requireOption("across sites", acrossSites ? this : null, number);
+        acrossSites = true;
     }
 
     void beginWhen(int number) {
@@ -182,7 +188,8 @@ final class RuleDraft {
                 when,
                 actions,
                 section == Section.ELSE ? otherwise : null,
-                rest == null ? Duration.ZERO : rest);
+                rest == null ? Duration.ZERO : rest,
+                acrossSites);
         return new RuleFile.RuleTemplate(start, rule, loops, List.copyOf(lineNumbers), List.copyOf(filters));
     }
 

@@ -82,6 +82,8 @@ final class RuleFileReader {
             inRule(first).priority(statement.getStop());
         } else if (statement instanceof RuleParser.DeadlineStatementContext) {
             inRule(first).deadline(statement.getStop());
+        } else if (statement instanceof RuleParser.AcrossStatementContext) {
+            inRule(first).acrossSites(first.getLine());
         } else if (statement instanceof RuleParser.RestStatementContext) {
             inRule(first).rest(statement.getStop());
         } else if (statement instanceof RuleParser.WhenStatementContext when && when.duration() != null) {

@@ -58,6 +58,11 @@ public final class RuleText {
         return lines;
     }
 
+    /** Whether a client's lines begin with {@code across sites}. */
+    public static boolean isAcrossSites(String text) {
+        return text.contains("across") && new Statements(text).skipAcrossSites();
+    }
+
     /** Some lines of a transaction whose earlier lines have bound these variables. There may be too many of them. */
     public static List<Line> parseLines(String text, Set<String> bound) {
         return parseLines(text, bound, false);
@@ -68,6 +73,7 @@ public final class RuleText {
         Statements statements = new Statements(text);
         Scope scope = new Scope(List.of(), whole);
         scope.bind(bound);
+        statements.skipAcrossSites();
         List<Line> lines = new ArrayList<>();
         while (statements.hasNext()) {
             RuleParser.LineContext parsed = statements.line();

@@ -36,6 +36,15 @@ final class Statements {
         return tokens.LA(1) != Token.EOF;
     }
 
+    /** Passes over the words {@code across sites}, and tells whether they came next. */
+    boolean skipAcrossSites() {
+        boolean found = hasNext() && tokens.LA(1) == RuleLexer.ACROSS;
+        if (found) {
+            tokens.consume();
+        }
+        return found;
+    }
+
     /** The token that starts the next piece. */
     Token peek() {
         return tokens.LT(1);

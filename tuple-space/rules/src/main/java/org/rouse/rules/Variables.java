@@ -58,7 +58,8 @@ final class Variables {
                         ? null
                         : variables.apart(
                                 otherwise, seenByElse(rule.when(), rule.actions()), boundBy(rule.actions().stream())),
-                rule.rest());
+                rule.rest(),
+                rule.acrossSites());
     }
 
     private static Set<String> boundBy(Stream<Line> lines) {

@@ -195,7 +195,8 @@ final class HoldOwners {
                 rule.when(),
                 owned(rule.actions()),
                 otherwise == null ? null : owned(otherwise),
-                rule.rest());
+                rule.rest(),
+                rule.acrossSites());
     }
 
     private List<Line> owned(List<Line> lines) {

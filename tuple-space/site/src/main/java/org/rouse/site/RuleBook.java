@@ -15,9 +15,11 @@ import org.rouse.rules.Interlock;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleFile;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
 import org.rouse.rules.Where;
 import org.rouse.tuples.Tuple;
 
@@ -28,6 +30,7 @@ final class RuleBook {
     private final SiteFindings warnings;
     private final Globs globs;
     private final DeadRules dead;
+    private final SiteMap sites;
     private final Templates templates;
     private final SiteWeight weight;
     private final ContestedPoints contested;
@@ -44,10 +47,12 @@ final class RuleBook {
             SortedMap<String, RuleFile> parsed,
             Inventory inventory,
             DeadRules dead,
+            Map<String, Residence> residences,
             SiteWeight weight,
             SiteFindings mistakes,
             SiteFindings warnings) {
         this.dead = dead;
+        sites = new StatedSites(residences, bagPlaces.keySet());
         this.weight = weight;
         this.inventory = inventory;
         this.mistakes = mistakes;
@@ -162,9 +167,21 @@ final class RuleBook {
                     when,
                     actions,
                     written.otherwise() == null ? null : otherwise,
-                    written.rest()));
+                    written.rest(),
+                    written.acrossSites()));
+            checkSites(rules.get(rules.size() - 1), file, template.line());
             dead.rule(rules.get(rules.size() - 1), file, template.line());
             leftStanding.rule(rules.get(rules.size() - 1), file, template.line());
+        }
+    }
+
+    private void checkSites(Rule rule, String file, int line) {
+        String objection = Names.home(rule.lines()) == null
+                ? null
+                : sites.objection(
+                        sites.homeOf(rule), rule.lines(), rule.priority() == Priority.SAFETY, rule.acrossSites());
+        if (objection != null) {
+            mistakes.stricter().add(file, line, "sites", () -> objection);
         }
     }
 

@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.SiteMap;
 
 /** A site that has been checked, with its templates and globs expanded. Lists keep the order of the files. */
 public final class Site {
@@ -22,6 +24,7 @@ public final class Site {
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
     private final ZoneId timeZone;
+    private final SiteMap siteMap;
     private final Map<String, Residence> residences;
     private final List<Mistake> warnings;
     private final Map<String, SiteDevice> devicesByName = new HashMap<>();
@@ -42,6 +45,7 @@ public final class Site {
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
         this.timeZone = timeZone;
+        siteMap = new StatedSites(residences, bags.stream().map(StoreBag::name).collect(Collectors.toSet()));
         this.residences = Collections.unmodifiableMap(residences);
         this.warnings = List.copyOf(warnings);
         for (SiteDevice device : devices) {
@@ -104,6 +108,10 @@ public final class Site {
 
     public Residence residence(String building) {
         return residences.getOrDefault(building, Residence.USUAL);
+    }
+
+    public SiteMap siteMap() {
+        return siteMap;
     }
 
     public ZoneId timeZone() {

@@ -65,6 +65,7 @@ public final class SiteLoader {
                 rules.join(),
                 inventory,
                 new DeadRules(inventory, timeZone != null, mistakes, warnings),
+                buildings.residences(),
                 weight,
                 mistakes,
                 warnings);

@@ -4,19 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
 
 class BuildingTableTest {
     private static Site load(String buildings) {
+        return load(buildings, "");
+    }
+
+    private static Site load(String buildings, String rules) {
         return SiteLoader.load(SiteFiles.of(Map.of(
-                "gateways.csv", "gateway\nward/gw\n",
+                "gateways.csv",
+                "gateway\nward/gw\n",
                 "devices.csv",
-                        "device,gateway,wake_period_s,on_demand\nward/fan,ward/gw,5,yes\nannex/fan,ward/gw,5,yes\n",
+                "device,gateway,wake_period_s,on_demand\nward/fan,ward/gw,5,yes\nannex/fan,ward/gw,5,yes\n",
                 "points.csv",
-                        "device,point,role,type,initial\nward/fan,v,actuator,number,0\nannex/fan,v,actuator,number,0\n",
-                "Buildings.csv", buildings)));
+                "device,point,role,type,initial\nward/fan,v,actuator,number,0\nannex/fan,v,actuator,number,0\n",
+                "rules/all.rules",
+                "bag annex/notes\n" + rules,
+                "Buildings.csv",
+                buildings)));
     }
 
     @Test
@@ -46,6 +58,32 @@ class BuildingTableTest {
     void aWrongRowIsReportedWithItsLine(String row, String why) {
         assertThatThrownBy(() -> load("building,site,replicas\nannex,north,\n" + row))
                 .hasMessageContainingAll("buildings.csv:3", why);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "|put annex/notes (1)|true",
+                "priority safety|put annex/notes (1)|true",
+                "|put annex/fan (\"v\", 1)|false",
+                "|get annex/notes (1)|false",
+                "|set annex/notes (1, 1)|false",
+                "across sites|put annex/fan (\"v\", 1)|true",
+                "across sites; priority safety|put annex/notes (1)|false"
+            })
+    void aRuleLocksAtTwoSitesOnlyIfItSaysSoAndIsNotForSafety(@Nullable String options, String line, boolean accepted) {
+        String rule =
+                "rule r\n" + Objects.toString(options, "") + "\nwhen; rd ward/fan (\"v\", 5); do; " + line + "; end";
+
+        assertThat(load("building,site\nward,north\nannex,north", rule).rules()).hasSize(1);
+        if (accepted) {
+            Rule read = load("building,site\nward,north", rule).rules().get(0);
+            assertThat(RuleText.parseRule(RuleText.print(read))).isEqualTo(read);
+        } else {
+            assertThatThrownBy(() -> load("building,site\nward,north", rule))
+                    .hasMessageContainingAll("rules/all.rules:2", "would lock at two sites");
+        }
     }
 
     @Test

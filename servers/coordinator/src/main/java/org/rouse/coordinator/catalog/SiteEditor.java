@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
@@ -44,6 +45,7 @@ import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
+import org.rouse.site.StoreBag;
 
 /**
  * Turns a site's files into its next version: queued, compiled off the loop, checked with the shards, logged, installed, answered. One site is
@@ -222,6 +224,7 @@ final class SiteEditor {
                 version,
                 site.buildings(),
                 site.residences(),
+                site.bags(),
                 unsettled ? Lineage.withEveryPlan(compiled, plans, version) : compiled,
                 SiteSummary.newBuilder()
                         .setDevices(site.devices().size())
@@ -236,6 +239,7 @@ final class SiteEditor {
                 version,
                 new TreeSet<>(directory.getBuildingsList()),
                 Places.residences(directory),
+                null,
                 new CompiledSite(refit.changedPlans(), refit.book(), directory.getCellsList()),
                 SiteSummary.newBuilder().setDevices(refit.devices()).setRules(refit.rules()));
     }
@@ -304,13 +308,19 @@ final class SiteEditor {
         boolean replaces = version == 1 && change.getSite().getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER);
         leader.change(
                 edit.request,
-                d -> Directories.withSite(
-                        replaces ? d.toBuilder().setReplacesALostCluster(true).build() : d,
-                        version,
-                        draft.buildings,
-                        draft.residences,
-                        compiled,
-                        leader::isUp),
+                d -> KeptSites.withStoreBags(
+                        Directories.withSite(
+                                replaces
+                                        ? d.toBuilder()
+                                                .setReplacesALostCluster(true)
+                                                .build()
+                                        : d,
+                                version,
+                                draft.buildings,
+                                draft.residences,
+                                compiled,
+                                leader::isUp),
+                        draft.bags),
                 change,
                 result -> {
                     if (CatalogLeader.isSuccess(result)) {
@@ -362,10 +372,12 @@ final class SiteEditor {
         return mistakes.stream().map(Mistake::toString).toList();
     }
 
+    /** {@code bags} is null if they stay as they are. */
     private record Draft(
             long version,
             SortedSet<String> buildings,
             Map<String, Residence> residences,
+            @Nullable List<StoreBag> bags,
             CompiledSite compiled,
             SiteSummary.Builder summary) {}
 

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Verb;
@@ -62,6 +63,7 @@ final class BackupCheck {
                 pagesByBuilding.merge(page.getBuilding(), 1, Integer::sum) == page.getNumber() + 1,
                 "its pages are out of order");
         try {
+            page.getParcelsList().forEach(BackupCheck::check);
             for (StorePage.Bag bag : page.getBagsList()) {
                 require(Names.building(bag.getName()).equals(page.getBuilding()), "a bag is in the wrong building");
                 if (bag.getKept()) {
@@ -73,6 +75,18 @@ final class BackupCheck {
         } catch (IllegalArgumentException wrong) {
             throw unusable(String.valueOf(wrong.getMessage()));
         }
+    }
+
+    private static void check(Parcel parcel) {
+        require(
+                parcel.getNumber() > 0
+                        && parcel.getOpsCount() > 0
+                        && parcel.getOpsList().stream()
+                                .allMatch(op -> op.getVerb() == Verb.PUT
+                                        && Protos.tuple(op.getEntry().getTuple())
+                                                        .size()
+                                                > 0),
+                "a put for another site is malformed");
     }
 
     void finish(Backup backup) {

@@ -118,7 +118,7 @@ public final class Backups {
                 .thenCompose(saved -> saved.isEmpty()
                         ? nothing
                         : page(saved.get(), 0)
-                                .thenCompose(first -> first.getAnswersCount() == 0
+                                .thenCompose(first -> first.getAnswersCount() + first.getParcelsCount() == 0
                                                 && !hasRemains(
                                                         saved.get().getImage().getOversight())
                                         ? nothing

@@ -238,6 +238,9 @@ public final class PlanCompiler {
             if (TiedLines.isWaivedIn(rule.lines())) {
                 plan(home).setHasUnderHolds(true);
             }
+            if (rule.acrossSites()) {
+                plan(home).setHasAcrossSites(true);
+            }
             if (rule.priority() == Priority.SAFETY) {
                 addSafetyRule(rule);
             }

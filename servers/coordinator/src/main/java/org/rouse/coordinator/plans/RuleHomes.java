@@ -18,7 +18,7 @@ final class RuleHomes {
     private RuleHomes() {}
 
     static String of(Rule rule, Site site) {
-        String first = rule.home();
+        String first = site.siteMap().homeOf(rule);
         // Its alarms and the health that it reads stay in its own building.
         if (rule.lines().stream()
                 .map(Line::bag)

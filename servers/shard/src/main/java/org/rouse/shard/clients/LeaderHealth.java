@@ -87,7 +87,9 @@ public final class LeaderHealth {
             status.setPendingParts(status.getPendingParts() + state.pendingCount());
         }
         return status.clearAlarms()
-                .setPendingParts(status.getPendingParts() + waiting().size());
+                .setPendingParts(status.getPendingParts()
+                        + waiting().size()
+                        + tenure.state().parcels().count());
     }
 
     private List<StagedPart> waiting() {
@@ -131,7 +133,7 @@ public final class LeaderHealth {
                         bag,
                         "it is locked for " + Protos.text(held.txn()) + " until the shard of "
                                 + held.txn().getHome()
-                                + " tells the outcome, and rules may not see it change; bring that shard's coordinators back",
+                                + " tells the outcome, and rules may not see it change; bring that shard's coordinators back, or the line to them",
                         held.sinceUs())));
         for (Disabled order : tenure.state().notes().disabled(nowUs)) {
             if (tenure.plan().rules().values().stream()
@@ -158,6 +160,16 @@ public final class LeaderHealth {
                         dueUs));
             }
         }
+        home.parcels().waitingSinceUs().forEach((building, sinceUs) -> {
+            if (sinceUs + WAITING_ALARM_US < nowUs) {
+                status.addAlarms(deviceAlarms.alarm(
+                        "waiting",
+                        building,
+                        "what " + tenure.building()
+                                + " has put there has yet to arrive; a line is down, or that building is paused, full or without a leader",
+                        sinceUs + WAITING_ALARM_US));
+            }
+        });
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())

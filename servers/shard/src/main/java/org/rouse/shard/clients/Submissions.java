@@ -177,7 +177,13 @@ public final class Submissions {
             refuse(cause, Reason.INVALID, String.valueOf(e.getMessage()));
             return;
         }
-        if (deadline.compareTo(Limits.DEADLINE) > 0) {
+        boolean acrossSites = RuleText.isAcrossSites(submit.getLines());
+        String twoSites = home.meanings()
+                .sites()
+                .objection(tenure.building(), lines, submit.getUrgency() == Urgency.SAFETY, acrossSites);
+        if (twoSites != null) {
+            refuse(cause, Reason.INVALID, twoSites + ". A request runs where its first bag is");
+        } else if (deadline.compareTo(Limits.DEADLINE) > 0) {
             refuse(
                     cause,
                     Reason.INVALID,
@@ -196,7 +202,7 @@ public final class Submissions {
             };
             HomeTransaction begun = home.begin(
                     new Work(
-                            new Program(List.of(), lines),
+                            new Program(List.of(), lines).acrossSites(acrossSites),
                             Map.of(),
                             submit.getUrgency(),
                             deadline,
@@ -271,7 +277,7 @@ public final class Submissions {
         Answer.Builder answer = Answer.newBuilder().setDecision(decision);
         Map<String, Op> parts = new LinkedHashMap<>();
         for (Op op : decision.getOpsList()) {
-            if (op.getNumber() > 0 || op.getStage() > 0) {
+            if (op.getNumber() > 0 || op.getStage() > 0 || op.getToOtherSite()) {
                 parts.merge(op.getBag(), op, (first, later) -> Ops.writes(first) ? first : later);
             }
         }
@@ -283,8 +289,10 @@ public final class Submissions {
                 .forEach(part -> apart.putIfAbsent(part.getDevice(), part.getText()));
         Map<String, Optional<Settled>> reports = new HashMap<>();
         parts.forEach((device, op) -> {
-            Optional<Settled> report =
-                    reports.computeIfAbsent(Names.building(device), building -> report(decision.getTxn(), building));
+            Optional<Settled> report = op.getToOtherSite()
+                            && tenure.state().parcels().owes(decision.getTxn(), Names.building(device))
+                    ? Optional.empty()
+                    : reports.computeIfAbsent(Names.building(device), building -> report(decision.getTxn(), building));
             answer.addParts(PartState.newBuilder()
                     .setDevice(device)
                     .setApart(apart.getOrDefault(device, ""))

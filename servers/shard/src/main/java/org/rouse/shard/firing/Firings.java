@@ -315,6 +315,11 @@ public final class Firings {
         }
     }
 
+    /** A firing at another site carries its cascade on through its parcel. */
+    public void arrived(Decision followUp, int cascade) {
+        committed(followUp, cascade, Pace.Count.DOUBTED);
+    }
+
     /** Another shard's firing carries its cascade on to the rules that watch what it changes here. */
     public void concluding(Conclusion conclusion) {
         Prepared branch = conclusion.getCommit() ? tenure.state().prepared(conclusion.getTxn()) : null;

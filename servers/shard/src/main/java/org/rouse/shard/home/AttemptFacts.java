@@ -8,6 +8,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
@@ -60,8 +61,17 @@ final class AttemptFacts {
 
     Decision committed(List<Op> ops, int voteAgeMs, Decided owed, Map<String, Value> vouched) {
         long commits = tenure.state().committed();
+        Decided.Builder decided =
+                work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed);
+        for (Op op : ops) {
+            if (op.getToOtherSite() && !decided.hasParcel()) {
+                Parcel.Builder parcel =
+                        decided.getParcelBuilder().setNumber(tenure.uniqueId()).setUrgency(work.urgency());
+                work.owner().cascade().ifPresent(parcel::setCascade);
+            }
+        }
         Decision decision = decide(
-                work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed),
+                decided,
                 work.owner()
                         .withDoubt(attempt())
                         .setOutcome(Outcome.COMMITTED)

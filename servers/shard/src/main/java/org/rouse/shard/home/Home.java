@@ -4,10 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
@@ -23,20 +25,22 @@ public final class Home {
     final Participant participant;
     final NameResolver meanings;
     final Deliveries deliveries;
+    final ParcelSender parcels;
     final ChannelTurns turns;
     final Meetings meetings = new Meetings();
     final LateFailures lateFailures;
     private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 
-    public Home(Tenure tenure, ShardSender peers, Participant participant, Cells cells) {
+    public Home(Tenure tenure, ShardSender peers, Participant participant, Cells cells, Supplier<SiteMap> sites) {
         turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;
         lateFailures = new LateFailures(tenure::steadyUs);
-        meanings = new NameResolver(tenure, peers);
+        meanings = new NameResolver(tenure, peers, sites);
         deliveries = new Deliveries(tenure, peers);
+        parcels = new ParcelSender(tenure, peers, deliveries);
     }
 
     public NameResolver meanings() {
@@ -45,6 +49,10 @@ public final class Home {
 
     public Deliveries deliveries() {
         return deliveries;
+    }
+
+    public ParcelSender parcels() {
+        return parcels;
     }
 
     public ChannelTurns turns() {
@@ -118,6 +126,7 @@ public final class Home {
         }
         turns.tick();
         deliveries.tick();
+        parcels.tick();
     }
 
     boolean isRunning(Conclusion branch) {

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Glob;
@@ -16,6 +18,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Describe;
@@ -32,6 +35,7 @@ public final class NameResolver {
 
     private final Tenure tenure;
     private final ShardSender peers;
+    private final Supplier<SiteMap> siteMap;
     private final Map<String, Heard> heard = new HashMap<>();
 
     private record Heard(Meaning meaning, long atUs) {}
@@ -46,9 +50,14 @@ public final class NameResolver {
 
     record Invalid(String bag, String why) implements Result {}
 
-    NameResolver(Tenure tenure, ShardSender peers) {
+    NameResolver(Tenure tenure, ShardSender peers, Supplier<SiteMap> siteMap) {
+        this.siteMap = siteMap;
         this.tenure = tenure;
         this.peers = peers;
+    }
+
+    public SiteMap sites() {
+        return siteMap.get();
     }
 
     public void describe(String asker, Describe request) {
@@ -77,16 +86,22 @@ public final class NameResolver {
 
     Result lookUp(Program program) {
         long version = tenure.plan().source().getVersion();
-        if (program.script != null && program.siteVersion == version) {
+        SiteMap sites = program.acrossSites ? SiteMap.FLAT : siteMap.get();
+        if (program.script != null && program.siteVersion == version && program.sites.equals(sites)) {
             return new Known(program.script);
         }
         Map<String, Meaning> meanings = new HashMap<>();
         Map<String, Set<String>> unknown = new LinkedHashMap<>();
         List<Line> lines = new ArrayList<>(program.when);
         lines.addAll(program.actions);
+        // A rule of the plan before may still lock at a building that has only just moved.
+        Predicate<Line> isSent = line -> sites.isSentFrom(tenure.building(), line)
+                && lines.stream()
+                        .noneMatch(other ->
+                                other instanceof Line.Seek seek && seek.bag().equals(line.bag()));
         for (Line line : lines) {
             String name = line.bag();
-            if (name == null || meanings.containsKey(name)) {
+            if (name == null || meanings.containsKey(name) || isSent.test(line)) {
                 continue;
             }
             String building = Script.building(tenure.building(), name);
@@ -107,11 +122,12 @@ public final class NameResolver {
                 building,
                 PeerMessage.newBuilder().setDescribe(Describe.newBuilder().addAllNames(names))));
         return unknown.isEmpty()
-                ? write(program, meanings, version)
+                ? write(program, meanings, version, sites, isSent)
                 : new Asked(unknown.keySet().iterator().next());
     }
 
-    private Result write(Program program, Map<String, Meaning> meanings, long version) {
+    private Result write(
+            Program program, Map<String, Meaning> meanings, long version, SiteMap sites, Predicate<Line> isSent) {
         List<Line> actions = new ArrayList<>();
         Map<String, Integer> deviceLines = new HashMap<>();
         Map<String, List<String>> queues = new HashMap<>();
@@ -137,6 +153,7 @@ public final class NameResolver {
                 tenure.building(),
                 program.when,
                 actions,
+                isSent,
                 bag -> deviceLines.containsKey(bag)
                         || !requireNonNull(meanings.get(bag)).getStore(),
                 bag -> requireNonNull(meanings.get(bag)).getSensorsList(),
@@ -147,6 +164,7 @@ public final class NameResolver {
                                 .contains(point.text()));
         program.script = script;
         program.siteVersion = version;
+        program.sites = sites;
         return new Known(script);
     }
 

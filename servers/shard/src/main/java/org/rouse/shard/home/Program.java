@@ -6,10 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.SiteMap;
 
 /** The lines of a rule or of a client's transaction. It keeps their script for as long as the site stays the same. */
 public final class Program {
@@ -36,6 +38,10 @@ public final class Program {
     Script script;
 
     long siteVersion;
+    SiteMap sites = SiteMap.FLAT;
+
+    /** Whether it binds its lines at other sites too, and sends no parcel. */
+    boolean acrossSites;
 
     /** What an attempt that ran out of time has left to the next. */
     Stilling leftOver = Stilling.NONE;
@@ -65,7 +71,16 @@ public final class Program {
             List<Line> turned = lastBuildingFirst(guard);
             trials.turned = turned.equals(guard) ? null : new Program(when, turned, otherwise, true, trials.sequel);
         }
-        return new Program(when, rule.actions(), trials, false, null);
+        return new Program(when, rule.actions(), trials, false, null).acrossSites(rule.acrossSites());
+    }
+
+    /** It holds for the courses that this one leads to as well. */
+    public Program acrossSites(boolean across) {
+        if (across != acrossSites) {
+            acrossSites = across;
+            Stream.of(fallback, sequel, turned).filter(Objects::nonNull).forEach(course -> course.acrossSites(across));
+        }
+        return this;
     }
 
     private Program(

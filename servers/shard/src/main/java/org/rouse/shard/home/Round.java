@@ -237,6 +237,9 @@ final class Round {
         end();
         shares.commitOwn();
         home.deliveries.deliver(transaction.id, transaction.work.owner());
+        if (!script.far().puts().isEmpty()) {
+            home.parcels.sendWhatIsDue();
+        }
         if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
             tenure.log().hurry();
         }
@@ -443,11 +446,37 @@ final class Round {
                 watched.add(share.progress.getWatchedWritesList());
             }
         }
+        if (!script.far().puts().isEmpty() && !addFarPuts(ops)) {
+            return;
+        }
         transaction.commit(
                 script.inLineOrder(ops),
                 voteAgeMs(),
                 home.deliveries.owedBy(transaction.id, shares.all(), watched),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
+    }
+
+    /** False if the transaction has had to abort instead. */
+    private boolean addFarPuts(List<Op> ops) {
+        String why = "too much of " + tenure.building()
+                + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
+        try {
+            if (home.parcels.hasRoomFor(transaction.work.urgency())) {
+                ops.addAll(script.far().ops(Bindings.read(values.bound())));
+                return true;
+            }
+        } catch (ArithmeticException | IllegalArgumentException fault) {
+            why = String.valueOf(fault.getMessage());
+        }
+        stop(
+                Progress.newBuilder()
+                        .setStatus(Progress.Status.FAILED)
+                        .setReason(Reason.NOK)
+                        .setBag(script.far().puts().get(0).bag())
+                        .setDetail(why)
+                        .build(),
+                -1);
+        return false;
     }
 
     /**

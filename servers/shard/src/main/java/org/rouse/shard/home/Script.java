@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -29,6 +30,7 @@ import org.rouse.rules.TiedLines;
  * <p>Early steps are bound before the devices are asked and held across the radio. Late steps are bound after the votes,
  * so a hot counter is never held while anyone waits for a frame. All the lines of a bag fall in the same phase.
  *
+ * @param lines all but those of {@code far}
  * @param steps the early steps and then the late ones
  * @param early how many are early
  * @param standsAlone whether the last step is late, at home, and needs nothing from another late step
@@ -49,7 +51,8 @@ record Script(
         boolean staged,
         boolean tied,
         List<String> homeBags,
-        List<String> otherBuildings) {
+        List<String> otherBuildings,
+        FarPuts far) {
 
     /** Lines that are bound together. Those of {@code when} are never bound again to suit the actions. */
     record Step(String building, List<Line> lines, boolean when) {
@@ -76,12 +79,25 @@ record Script(
             String home,
             List<Line> when,
             List<Line> actions,
+            Predicate<Line> isSent,
             Predicate<String> isDevice,
             Function<String, List<String>> sensorsOf,
             Function<String, List<String>> queuesOf,
             Predicate<Line.Seek> takesAnEvent) {
         List<Line> lines = new ArrayList<>(when);
-        lines.addAll(actions);
+        List<Line.Put> farPuts = new ArrayList<>(0);
+        for (Line line : actions) {
+            if (line instanceof Line.Put put && isSent.test(put)) {
+                farPuts.add(put);
+            } else {
+                lines.add(line);
+            }
+        }
+        FarPuts far = new FarPuts(
+                farPuts,
+                farPuts.isEmpty()
+                        ? lines
+                        : Stream.concat(when.stream(), actions.stream()).toList());
         Set<String> bags = new HashSet<>();
         Set<String> devices = new HashSet<>();
         List<String> homeBags = new ArrayList<>();
@@ -89,7 +105,7 @@ record Script(
         Set<String> seen = new HashSet<>();
         Set<String> exact = new LinkedHashSet<>();
         boolean staged = false;
-        for (Line line : lines) {
+        for (Line line : far.written()) {
             staged |= line.stage() > 0;
             for (String variable : line.variables()) {
                 if (!seen.add(variable) || when.isEmpty()) {
@@ -97,7 +113,7 @@ record Script(
                 }
             }
             String bag = line.bag();
-            if (bag == null || !bags.add(bag)) {
+            if (bag == null || !bags.add(bag) || (!farPuts.isEmpty() && isSent.test(line))) {
                 continue;
             }
             if (isDevice.test(bag)) {
@@ -110,7 +126,7 @@ record Script(
                 otherBuildings.add(building);
             }
         }
-        Phases phases = new Phases(when, actions, devices, queuesOf);
+        Phases phases = new Phases(when, lines.subList(when.size(), lines.size()), devices, queuesOf);
 
         List<Step> steps = new ArrayList<>();
         cut(home, when, true, steps);
@@ -132,7 +148,8 @@ record Script(
                 staged,
                 TiedLines.ties(when, actions, takesAnEvent),
                 homeBags,
-                otherBuildings);
+                otherBuildings,
+                far);
         return steps.size() > 1 && phased.mayPassOverAFault() ? phased.asWritten(home) : phased;
     }
 
@@ -161,12 +178,12 @@ record Script(
         int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
         cut(home, lines.subList(firstAction, lines.size()), false, written);
         return new Script(
-                lines, written, written.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings);
+                lines, written, written.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);
     }
 
     Script allEarly() {
         return new Script(
-                lines, steps, steps.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings);
+                lines, steps, steps.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);
     }
 
     /**
@@ -336,7 +353,8 @@ record Script(
     Script inOrderOfNames() {
         List<Step> ordered = new ArrayList<>(steps);
         ordered.add(placeByName(), ordered.remove(steps.size() - 1));
-        return new Script(lines, ordered, early, false, exact, sent, width, staged, tied, homeBags, otherBuildings);
+        return new Script(
+                lines, ordered, early, false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);
     }
 
     private int placeByName() {
@@ -355,7 +373,7 @@ record Script(
         ops.forEach(op ->
                 byBag.computeIfAbsent(op.getBag(), any -> new ArrayDeque<>(2)).add(op));
         List<Op> ordered = new ArrayList<>(ops.size());
-        for (Line line : lines) {
+        for (Line line : far.written()) {
             ArrayDeque<Op> left = byBag.get(line.bag());
             if (left != null && !left.isEmpty()) {
                 do {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Settled;
@@ -25,6 +26,7 @@ final class FrozenStores {
     private final List<Iterator<Decided>> answers;
     private final UnappliedParts unapplied;
     private final UnfinishedParts unfinished;
+    private final Iterator<Parcel> parcels;
     private int bag;
     private int position;
     private StorePage latest;
@@ -36,6 +38,7 @@ final class FrozenStores {
         this.building = building;
         this.bags = List.copyOf(saved.stores().entrySet());
         kept = saved.kept();
+        parcels = saved.parcels().iterator();
         unfinished = saved.unfinished();
         latest = next(0);
     }
@@ -82,7 +85,14 @@ final class FrozenStores {
                         .addAllPending(unfinished.devicesOf(answer.getDecision()));
             }
         }
-        return page.setLast(bag == bags.size() && answers.stream().noneMatch(Iterator::hasNext))
+        while (bytes < PAGE_BYTES && parcels.hasNext()) {
+            Parcel parcel = parcels.next();
+            bytes += parcel.getSerializedSize();
+            page.addParcels(parcel);
+        }
+        return page.setLast(!parcels.hasNext()
+                        && bag == bags.size()
+                        && answers.stream().noneMatch(Iterator::hasNext))
                 .build();
     }
 }

@@ -78,8 +78,9 @@ final class BuildingImages {
     }
 
     static BuildingImage.Builder of(ShardState state, long steadyUs) {
-        BuildingImage.Builder image =
-                BuildingImage.newBuilder().setBuilding(state.plan.source().getBuilding());
+        BuildingImage.Builder image = BuildingImage.newBuilder()
+                .setBuilding(state.plan.source().getBuilding())
+                .addAllReceipts(state.parcels.receipts());
         state.plan.devices().values().forEach(device -> image.addDevices(of(state, device, steadyUs)));
         for (Mark mark : state.marks.values()) {
             if (mark.getFired()) {

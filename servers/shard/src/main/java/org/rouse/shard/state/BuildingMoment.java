@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Delivery;
@@ -33,7 +34,11 @@ public final class BuildingMoment {
     private final Map<String, Set<Long>> taken = new HashMap<>();
 
     public record Saved(
-            BuildingImage image, Map<String, List<Entry>> stores, Set<String> kept, UnfinishedParts unfinished) {}
+            BuildingImage image,
+            Map<String, List<Entry>> stores,
+            Set<String> kept,
+            UnfinishedParts unfinished,
+            List<Parcel> parcels) {}
 
     public BuildingMoment(ShardState state, long term, long steadyUs) {
         this.steadyUs = steadyUs;
@@ -74,6 +79,7 @@ public final class BuildingMoment {
         List<StagedPart> owed = List.copyOf(later.staged.all());
         later.staged.forgetAll();
         owed.forEach(part -> carryOut(later, part, storeIds));
+        later.parcels.heldStages().forEach(stage -> later.parcels.release(stage, storeIds.getAsLong()));
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shelves.entries(bag)));
         Set<String> kept = later.plan.source().getBagsList().stream()
@@ -81,7 +87,11 @@ public final class BuildingMoment {
                 .map(StoreBagSpec::getName)
                 .collect(Collectors.toSet());
         return new Saved(
-                BuildingImages.of(later, steadyUs).setOversight(oversight).build(), stores, kept, unfinished);
+                BuildingImages.of(later, steadyUs).setOversight(oversight).build(),
+                stores,
+                kept,
+                unfinished,
+                later.parcels.all());
     }
 
     private void carryOut(ShardState later, StagedPart part, LongSupplier storeIds) {

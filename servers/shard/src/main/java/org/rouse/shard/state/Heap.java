@@ -3,9 +3,15 @@ package org.rouse.shard.state;
 import org.rouse.tuples.IndexedBag;
 
 /** What a node's shards may keep of the things that clients can make grow. The rest of the heap is for their copies. */
-public record Heap(long bytes, Allowance tuples, Allowance answers, Allowance outcomes, Allowance followed) {
+public record Heap(
+        long bytes, Allowance tuples, Allowance answers, Allowance outcomes, Allowance followed, Allowance parcels) {
     /** A snapshot is one array, which cannot reach 2 GiB. */
     private static final long MOST_TUPLE_BYTES = 768L << 20;
+
+    /** With the usual room for what waits to reach other sites. */
+    public Heap(long bytes, Allowance tuples, Allowance answers, Allowance outcomes, Allowance followed) {
+        this(bytes, tuples, answers, outcomes, followed, new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 16)));
+    }
 
     public static Heap of(long bytes) {
         return new Heap(
@@ -28,5 +34,6 @@ public record Heap(long bytes, Allowance tuples, Allowance answers, Allowance ou
         answers.forget(building);
         outcomes.forget(building);
         followed.forget(building);
+        parcels.forget(building);
     }
 }

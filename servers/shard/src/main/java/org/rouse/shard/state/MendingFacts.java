@@ -163,6 +163,7 @@ final class MendingFacts {
     /** The first page empties the store bags. Whatever the site in force has no place for is passed over. */
     private static void load(ShardState state, StorePage page) {
         if (page.getNumber() == 0) {
+            state.parcels.forgetAll();
             state.plan.source().getBagsList().forEach(bag -> state.shelves.reset(bag.getName()));
         } else if (page.getNumber() != state.epoch.pagesLoaded()) {
             return;
@@ -180,6 +181,7 @@ final class MendingFacts {
             }
         }
         page.getAnswersList().forEach(state.unapplied::restore);
+        page.getParcelsList().forEach(state.parcels::add);
         state.epoch = state.epoch.withPagesLoaded(page.getNumber() + 1);
     }
 
@@ -221,6 +223,7 @@ final class MendingFacts {
             state.staged.giveUpWhatWaits();
         }
         state.staged.forgetAll();
+        state.parcels.setReceipts(image.getReceiptsList());
         state.marks.clear();
         state.heldUp.clear();
         image.getOversight().getHeldUpList().stream()

@@ -62,6 +62,7 @@ public final class ShardState {
     final OpenConditions conditions = new OpenConditions();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
+    final Parcels parcels = new Parcels();
     final UnappliedParts unapplied = new UnappliedParts();
     /** A device's counters are lost with its name, so these are noted before each change of the site. */
     Counters highest = Counters.getDefaultInstance();
@@ -163,6 +164,11 @@ public final class ShardState {
                         this, fact.getApplied().getDevice(), fact.getApplied().getNumber());
             case STAGE_STARTED -> StageTimings.start(this, fact.getStageStarted());
             case TIMED -> unapplied.note(fact.getTimed());
+            case PARCELS_RELEASED ->
+                parcels.release(
+                        fact.getParcelsReleased().getStage(),
+                        fact.getParcelsReleased().getNumber());
+            case PARCELS_DELIVERED -> parcels.delivered(fact.getParcelsDelivered());
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
@@ -208,6 +214,10 @@ public final class ShardState {
             shelves.feed().forgetNews();
         }
         staged.endFact(listener::stagesChanged);
+    }
+
+    public Parcels parcels() {
+        return parcels;
     }
 
     public Plan plan() {

@@ -27,7 +27,8 @@ final class SharedFields {
                 in(rule.when()),
                 in(rule.actions()),
                 rule.otherwise() == null ? null : in(requireNonNull(rule.otherwise())),
-                rule.rest());
+                rule.rest(),
+                rule.acrossSites());
     }
 
     private List<Line> in(List<Line> lines) {

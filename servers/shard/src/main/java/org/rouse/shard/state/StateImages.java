@@ -35,6 +35,8 @@ public final class StateImages {
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
                 .addAllStaged(state.staged.all())
+                .addAllParcels(state.parcels.all())
+                .addAllReceipts(state.parcels.receipts())
                 .setCommitted(state.committed)
                 .setAborted(state.aborted);
         state.deliveries.values().forEach(image::addAllDeliveries);
@@ -94,6 +96,8 @@ public final class StateImages {
         state.unapplied.readFrom(image);
         state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);
+        image.getParcelsList().forEach(state.parcels::add);
+        state.parcels.setReceipts(image.getReceiptsList());
         state.notes.readFrom(image);
         state.tokens = image.getRoll();
         image.getUndecidedList()

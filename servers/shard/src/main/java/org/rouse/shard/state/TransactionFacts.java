@@ -109,8 +109,13 @@ final class TransactionFacts {
             state.aborted++;
             if (follows != null && decided.getDecision().getReason() == Reason.SUPERSEDED) {
                 state.staged.recorded(follows, decided.getDecision().getBag());
+                if (decided.hasReceipt()) {
+                    state.unapplied.superseded(
+                            follows.getTxn(), decided.getDecision().getBag());
+                }
             }
         }
+        state.parcels.decided(decided);
         listener.decided(decided);
     }
 

@@ -34,6 +34,14 @@ class ScriptTest {
                         "rd " + (link % 2 == 0 ? "b" : "a") + "/s" + link + " (?v" + link + ", ?v" + (link + 1) + ")")
                 .flatMap(text -> RuleText.parseLines(text).stream())
                 .toList();
-        return Script.of("a", List.of(), lines, device::equals, bag -> List.of(), bag -> List.of(), take -> false);
+        return Script.of(
+                "a",
+                List.of(),
+                lines,
+                line -> false,
+                device::equals,
+                bag -> List.of(),
+                bag -> List.of(),
+                take -> false);
     }
 }

@@ -72,7 +72,7 @@ public final class RecordingListener implements NodeListener {
                 decision.hasFollows()
                         ? new Attempt.Stage(
                                 id(decision.getFollows().getTxn()),
-                                decision.getFollows().getNumber())
+                                promised(decision.getFollows().getNumber()))
                         : null,
                 Attempt.Doubt.of(decision.getMayBeRepeat(), decision.getMayHaveMissed(), decision.getUnheardList())));
         afterDecision.accept(decision);
@@ -152,6 +152,10 @@ public final class RecordingListener implements NodeListener {
                                 op.getLastsMs() * 1000,
                                 op.getPreempts())
                         : null,
-                op.getStage());
+                op.getToOtherSite() ? promised(op.getStage()) : op.getStage());
+    }
+
+    private static int promised(int stage) {
+        return stage == 0 ? RecordedOp.TO_OTHER_SITE : stage;
     }
 }

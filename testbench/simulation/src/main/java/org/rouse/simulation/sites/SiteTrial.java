@@ -3,7 +3,9 @@ package org.rouse.simulation.sites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.rouse.rules.Priority;
 import org.rouse.scenario.Fault;
+import org.rouse.scenario.Request;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Dice;
@@ -19,6 +21,14 @@ public final class SiteTrial {
     private static final long SERVED_WITHIN_US = 5_000_000;
     /** How long a site has to catch up after it could not serve. */
     private static final long RECOVERY_US = 20_000_000;
+
+    private static final List<String> CLIENTS_LINES = List.of(
+            "put ONE/notes (#); put TWO/notes (#)",
+            "get ONE/notes (?n); put TWO/notes (?n + 1000); put TWO/notes (?n + 2000)",
+            "put ONE/notes (#); then; put TWO/notes (#); then; put ONE/notes (-#)",
+            "rd ONE/entered (_, ?n); put TWO/notes (1 / ?n)",
+            "put ONE/notes (#); get TWO/notes (_)",
+            "none ONE/notes (#); put TWO/notes (#)");
 
     private final Dice dice;
     private final List<Fault> faults = new ArrayList<>();
@@ -44,7 +54,25 @@ public final class SiteTrial {
                 .withGeography(new Settings.Geography(places, Duration.ofMillis(dice.pick(List.of(1, 20, 20, 50)))))
                 .withFaults(faults);
         SmallSystem system = new SmallSystem().busy(dice.split(), Duration.ofSeconds(3), BUSY);
-        scenario = system.scenario(settings, List.of());
+        scenario = system.scenario(settings, requests(dice.chance(0.25)));
+    }
+
+    /** Notes for other buildings. Some would take one there, which is refused unless it is meant. */
+    private List<Request> requests(boolean someAreAcrossSites) {
+        List<Request> requests = new ArrayList<>();
+        for (long atMs = 0; atMs < BUSY.toMillis(); atMs += dice.between(1, 3_000)) {
+            List<String> two = dice.pick(SmallSystem.buildings(), 2);
+            String lines = (someAreAcrossSites && dice.chance(0.5) ? "across sites\n" : "") + dice.pick(CLIENTS_LINES);
+            requests.add(new Request(
+                    atMs * 1000,
+                    "key-" + requests.size(),
+                    Duration.ofSeconds(2),
+                    dice.pick(List.of(Priority.values())),
+                    lines.replace("ONE", two.get(0))
+                            .replace("TWO", two.get(1))
+                            .replace("#", Integer.toString(requests.size()))));
+        }
+        return requests;
     }
 
     public Scenario scenario() {

@@ -22,7 +22,7 @@ import org.rouse.tuples.Value;
 
 /**
  * A health system small enough to play thousands of times. Each building has one cell, with a lab whose fan and damper follow its air, and a
- * door whose badges its site counts. The clinic is kept in the data centres.
+ * door whose badges its site counts. The clinic is kept in the data centres, and adds up the badges of all.
  */
 public final class SmallSystem {
     public static final String CLINIC = "clinic";
@@ -45,6 +45,19 @@ public final class SmallSystem {
         add(SiteFiles.POINTS, "device,point,role,type,initial");
         add(SiteFiles.BUILDINGS, "building,site");
         BUILDINGS.forEach(this::furnish);
+        rules("""
+                bag south-1/purges
+                bag clinic/entries
+                bag clinic/total holds ("count", 0)
+                bag {b}/notes for b in *
+                rule add-up
+                when
+                  get clinic/entries (_, _)
+                do
+                  get clinic/total ("count", ?n)
+                  put clinic/total ("count", ?n + 1)
+                end
+                """);
     }
 
     public static List<String> buildings() {
@@ -113,6 +126,8 @@ public final class SmallSystem {
                 do
                   put HERE/fan ("speed", ?x)
                   put HERE/damper ("position", ?x)
+                then
+                  put south-1/purges ("HERE", ?x)
                 end
                 rule admit:HERE
                 when
@@ -120,6 +135,7 @@ public final class SmallSystem {
                 do
                   get FIRST/entered ("count", ?n)
                   put FIRST/entered ("count", ?n + 1)
+                  put clinic/entries ("HERE", ?n + 1)
                 end
                 """.replace("HERE", building).replace("FIRST", building.replace("-2", "-1")));
     }

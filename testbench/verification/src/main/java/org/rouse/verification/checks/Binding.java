@@ -148,7 +148,7 @@ record Binding(
 
     private static boolean isWrittenAs(Line.Put line, RecordedOp op) {
         return op.verb().name().equals(line.write().name())
-                && op.stage() == line.stage()
+                && op.writtenStage() == line.stage()
                 && (op.claim() == null
                         || op.claim().owner().isEmpty()
                         || op.claim().owner().equals(line.owner()))

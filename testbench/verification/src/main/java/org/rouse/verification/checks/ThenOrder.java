@@ -70,6 +70,7 @@ final class ThenOrder {
                             List.of(device.name(), String.valueOf(lock.taken().txn()))));
         }
         staged.forEach(check::follow);
+        PutsArrive.check(history, staged, check::appliedUs, findings);
     }
 
     private void file(Attempt attempt) {
@@ -86,14 +87,16 @@ final class ThenOrder {
 
     private void follow(Commit commit) {
         List<Write> unclaimed = new ArrayList<>();
-        commit.followUps().forEach(followUp -> followUp.ops().stream()
-                .filter(op -> !op.preempts())
-                .forEach(op -> unclaimed.add(write(followUp, op))));
+        commit.followUps().stream()
+                .filter(followUp -> !history.isSent(commit, followUp.ops().get(0)))
+                .forEach(followUp -> followUp.ops().stream()
+                        .filter(op -> !op.preempts())
+                        .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             long openUs = overUs;
             for (RecordedOp op : commit.attempt().ops()) {
-                if (op.stage() == stage) {
+                if (op.stage() == stage && !history.isSent(commit, op)) {
                     Write carried = unclaimed.stream()
                             .filter(write -> carriesOut(write, op))
                             .findFirst()

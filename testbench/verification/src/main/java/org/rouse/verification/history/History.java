@@ -3,10 +3,12 @@ package org.rouse.verification.history;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
 import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
@@ -49,6 +52,7 @@ public final class History {
     private final Map<String, List<Commit>> firings = new HashMap<>();
     private final Map<String, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
+    private final Set<String> keysAcrossSites = new HashSet<>();
     private final Map<String, DeviceHistory> devices = new LinkedHashMap<>();
     private final Map<String, BagHistory> bags = new LinkedHashMap<>();
     private final Map<Integer, Stimulus> stimuli = new HashMap<>();
@@ -61,6 +65,9 @@ public final class History {
         this.slackUs = record.uncertaintyUs() + (record.run().mode().equals("sim") ? 0 : PROCESS_SLACK_US);
         this.outages = new Outages(scenario, record.faults());
         scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule.runnable()));
+        scenario.requests().stream()
+                .filter(request -> RuleText.isAcrossSites(request.ops()))
+                .forEach(request -> keysAcrossSites.add(request.key()));
         scenario.stimuli().forEach(stimulus -> stimuli.put(stimulus.row(), stimulus));
         scenario.site().bags().forEach(bag -> bags.put(bag.name(), new BagHistory(bag.name(), bag.holds(), null)));
         scenario.site().devices().forEach(this::add);
@@ -213,6 +220,20 @@ public final class History {
         } catch (SyntaxException e) {
             throw new BadRecordException("transactions.jsonl: " + text + " is not a pattern: " + e.problem(), e);
         }
+    }
+
+    /** Whether the commit leaves this op, or its follow-up's, to a parcel. */
+    public boolean isSent(Commit commit, RecordedOp op) {
+        SiteMap sites = scenario.site().siteMap();
+        if (op.verb() != RecordedOp.Verb.PUT
+                || !sites.isStoreBag(op.bag())
+                || Objects.equals(sites.siteOf(commit.home()), sites.siteOf(Names.building(op.bag())))) {
+            return false;
+        }
+        Rule rule = rule(commit.attempt().rule());
+        return rule != null
+                ? !rule.acrossSites()
+                : !keysAcrossSites.contains(commit.attempt().key());
     }
 
     /** One shard's log orders its own commits exactly. Those of two shards are ordered only by their clocks. */

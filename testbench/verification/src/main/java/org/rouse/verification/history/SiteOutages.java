@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.rouse.record.FaultLine;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Request;
@@ -21,7 +22,7 @@ import org.rouse.site.Place;
 import org.rouse.site.Site;
 
 /**
- * When each site's shards may have been unable to serve. A site that no transaction ties to another is excused by the faults of its own
+ * When each site's shards may have been unable to serve. A site that no transaction ties to another, by saying {@code across sites}, is excused by the faults of its own
  * coordinators alone, and never by a line.
  */
 final class SiteOutages {
@@ -48,8 +49,10 @@ final class SiteOutages {
         });
         anywhere = bySite.values().stream().reduce(lines, Spans::union);
         if (bySite.size() > 1) {
-            site.rules().forEach(rule -> tie(rule.lines()));
-            scenario.requests().forEach(request -> tie(linesOf(request)));
+            site.rules().stream().filter(Rule::acrossSites).forEach(rule -> tie(rule.lines()));
+            scenario.requests().stream()
+                    .filter(request -> RuleText.isAcrossSites(request.ops()))
+                    .forEach(request -> tie(linesOf(request)));
         }
     }
 

@@ -13,6 +13,7 @@ statement
     | PRIORITY WORD                                  # priorityStatement
     | DEADLINE duration                              # deadlineStatement
     | AT_MOST duration                               # restStatement
+    | ACROSS                                         # acrossStatement
     | WHEN (FOR duration)?                           # whenStatement
     | DO                                             # doStatement
     | ELSE                                           # elseStatement

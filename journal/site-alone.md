@@ -1,0 +1,37 @@
+# A site that works alone
+
+## The problem
+
+Once a building's replicas were all at its site, its rules needed nothing more: the first 24 seeds of `rouse soak --sites` passed with no change to shards, Raft or gateways.
+What remained was around them, and was found by reading.
+
+| with a line down | before |
+|---|---|
+| `apply` | waited 120 s for the site, and after eight such waits the catalog took no edit at all |
+| A new zone in any clinic | was refused, since every building with that template was asked about disabled rules |
+| Each status, and each request for all buildings | waited 1 to 3 s |
+| `why`, `disable`, `history` and the look-up of a key | failed or waited, because some building did not answer |
+| A stolen token | could not be revoked at the site |
+
+## Out of reach
+
+One test serves all of these: a group is out of reach if it has no leader that is heard, and half of its holders are at other sites of which no coordinator is heard. A call to it fails at once.
+A cluster without sites never meets that test, so it waits as it did.
+
+Whether a site lacks an edit must be known without asking it. The catalog's leader knew only what it had asked in its own term, so after a failover every `apply` would
+have failed for as long as any line was down. The directory now notes what each site's building has installed, at the cost of one more change for each edit.
+
+An edit that must first ask the site, such as the removal of a bag, is refused whole. Storing it and letting the shard judge later would need every check of harm in two places,
+and a version that one building has refused is in force nowhere in a known way.
+
+## Revoking at the site
+
+| option | result |
+|---|---|
+| A replicated group for each site | Not built. It is a third kind of group, with its own founding, moves and recovery, for a list that is nearly always empty. |
+| A file on each node, spread by gossip | Not built. A node with an old disk would need its own rule for when it may trust that file, which Raft has already. |
+| A fact in each of the site's shards | Built. The shards already log the tokens and check each request. Nodes learn from their replicas, and one with none asks once a second while it is alone. |
+
+A node passes the revocation to the catalog under the barred token's own warrant. So it needs no new field, and cannot hit a later token of the same name.
+
+The command exits with 1 on both sides, since a revocation that has succeeded must hold everywhere.

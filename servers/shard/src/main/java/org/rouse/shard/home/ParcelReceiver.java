@@ -1,0 +1,175 @@
+package org.rouse.shard.home;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Parcel;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Receipt;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Limits;
+import org.rouse.rules.RuleText;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Shipment;
+import org.rouse.shard.state.Ops;
+
+/** Carries out the parcels that come from other sites, in each sender's order, with a follow-up for each. */
+public final class ParcelReceiver {
+    private final Tenure tenure;
+    private final Home home;
+    private final ObjIntConsumer<Decision> onCascade;
+
+    /** By sender, the shipment that is being carried out. */
+    private final Map<String, Unpacking> unpacking = new HashMap<>();
+
+    private record Unpacking(List<Parcel> all, Iterator<Parcel> rest) {}
+
+    /** {@code onCascade} is told of each commit that a firing has led to, with the length of that firing's row. */
+    public ParcelReceiver(Tenure tenure, Home home, ObjIntConsumer<Decision> onCascade) {
+        this.tenure = tenure;
+        this.home = home;
+        this.onCascade = onCascade;
+    }
+
+    public void receive(String sender, Shipment shipment) {
+        if (!tenure.isPaused()
+                && unpacking.putIfAbsent(
+                                sender,
+                                new Unpacking(
+                                        shipment.getParcelsList(),
+                                        shipment.getParcelsList().iterator()))
+                        == null) {
+            unpackNext(sender);
+        }
+    }
+
+    private void unpackNext(String sender) {
+        Iterator<Parcel> rest = requireNonNull(unpacking.get(sender)).rest;
+        while (rest.hasNext()) {
+            Parcel parcel = rest.next();
+            if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
+                continue;
+            }
+            Decided cause = Decided.newBuilder()
+                    .setDecision(Decision.newBuilder().setFollows(parcel.getStage()))
+                    .setReceipt(Receipt.newBuilder().setBuilding(sender).setNumber(parcel.getNumber()))
+                    .build();
+            Map<Boolean, List<Op>> byHasBag = parcel.getOpsList().stream()
+                    .collect(Collectors.partitioningBy(
+                            op -> tenure.plan().stores().contains(op.getBag())));
+            List<Op> placed = requireNonNull(byHasBag.get(true));
+            Runnable giveUpTheRest = () -> requireNonNull(byHasBag.get(false)).forEach(op -> giveUp(op, cause));
+            if (placed.isEmpty()) {
+                giveUpTheRest.run();
+            } else if (mayTake(parcel)) {
+                begin(parcel, placed, cause, giveUpTheRest);
+                return;
+            } else {
+                break;
+            }
+        }
+        finish(sender);
+    }
+
+    /** A building whose bags are full leaves the parcels with their sender. */
+    private boolean mayTake(Parcel parcel) {
+        return tenure.heap().tuples().permits(tenure.building(), tenure.state().ownHeapBytes())
+                && (tenure.quarantine().isEmpty()
+                        || !tenure.quarantine()
+                                .holds(Culprit.stagesOf(parcel.getStage().getTxn())));
+    }
+
+    private void begin(Parcel parcel, List<Op> ops, Decided cause, Runnable onCommit) {
+        String sender = cause.getReceipt().getBuilding();
+        Work.Owner owner = new Work.Owner() {
+            @Override
+            public Culprit culprit() {
+                return Culprit.stagesOf(parcel.getStage().getTxn());
+            }
+
+            @Override
+            public void ended(HomeTransaction transaction, @Nullable Decision decision) {
+                if (decision == null || decision.getOutcome() != Outcome.COMMITTED) {
+                    finish(sender);
+                    return;
+                }
+                onCommit.run();
+                if (parcel.hasCascade()) {
+                    onCascade.accept(decision, parcel.getCascade());
+                }
+                // A turn of its own for each, so that a backlog holds up no firing.
+                tenure.agenda().after(0, () -> unpackNext(sender));
+            }
+        };
+        Program program = new Program(List.of(), ops.stream().map(Ops::line).toList());
+        home.begin(
+                new Work(
+                        program,
+                        Map.of(),
+                        parcel.getUrgency(),
+                        Limits.DEADLINE,
+                        tenure.loop().wallUs(),
+                        cause,
+                        owner),
+                null);
+    }
+
+    /** An edit has removed the bag while the put was on its way. */
+    private void giveUp(Op op, Decided cause) {
+        long nowUs = tenure.loop().wallUs();
+        String text = RuleText.print(List.of(Ops.line(op))).strip() + " was superseded by a new version of the site";
+        Decided.Builder given = cause.toBuilder();
+        given.getDecisionBuilder()
+                .setTxn(home.nextId())
+                .setBegunUs(nowUs)
+                .setProposedUs(nowUs)
+                .setOutcome(Outcome.ABORTED)
+                .setReason(Reason.SUPERSEDED)
+                .setBag(op.getBag())
+                .setDetail(text);
+        tenure.log().record(Fact.newBuilder().setDecided(given));
+        tenure.log()
+                .record(
+                        Fact.newBuilder()
+                                .setRaised(
+                                        Alarm.newBuilder()
+                                                .setKind("discarded")
+                                                .setSubject(op.getBag())
+                                                .setSinceUs(nowUs)
+                                                .setText(
+                                                        "another site put a tuple here before it knew that the bag was removed; 'rouse history' has each such tuple")));
+    }
+
+    /** The receipt goes no further than the shipment, so that it can name all that was given up. */
+    private void finish(String sender) {
+        PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0);
+        for (Parcel parcel : requireNonNull(unpacking.remove(sender)).all) {
+            if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
+                receipt.setReceipt(parcel.getNumber());
+                TxnId txn = parcel.getStage().getTxn();
+                List<String> bags = tenure.state().unapplied().of(txn).getSupersededList();
+                if (!bags.isEmpty()) {
+                    receipt.addGivenUpBuilder()
+                            .setTxn(txn)
+                            .setBuilding(tenure.building())
+                            .addAllSuperseded(bags);
+                }
+            }
+        }
+        tenure.log().afterCommit(() -> home.peers.send(sender, receipt));
+    }
+}

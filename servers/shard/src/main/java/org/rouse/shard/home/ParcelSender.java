@@ -1,0 +1,114 @@
+package org.rouse.shard.home;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rouse.messages.proto.Parcel;
+import org.rouse.messages.proto.Receipt;
+import org.rouse.messages.proto.Stage;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.Parcels;
+
+/** Takes this shard's {@link Parcels} to their buildings, one shipment to each at a time, until it has their receipts. */
+public final class ParcelSender {
+    private static final int MOST_PARCELS = 500;
+    private static final int MOST_BYTES = 64 << 10;
+    private static final long REPEAT_AFTER_US = 1_000_000;
+
+    private final Tenure tenure;
+    private final ShardSender peers;
+    private final Deliveries deliveries;
+    private final Map<String, Awaited> awaited = new TreeMap<>();
+
+    /** A shipment with no receipt. {@code sinceUs} is when the last one came, or the first parcel was sent. */
+    private record Awaited(long sinceUs, long sentUs) {}
+
+    ParcelSender(Tenure tenure, ShardSender peers, Deliveries deliveries) {
+        this.tenure = tenure;
+        this.peers = peers;
+        this.deliveries = deliveries;
+    }
+
+    /** By building, since when a receipt has been awaited. */
+    public Map<String, Long> waitingSinceUs() {
+        Map<String, Long> since = new TreeMap<>();
+        awaited.forEach((building, shipment) -> since.put(building, shipment.sinceUs));
+        return since;
+    }
+
+    /** Safety may go a quarter further, as in a full bag. */
+    boolean hasRoomFor(Urgency urgency) {
+        long bytes = parcels().heapBytes();
+        tenure.heap().parcels().use(tenure.building(), bytes);
+        return tenure.heap()
+                .parcels()
+                .permits(tenure.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
+    }
+
+    public void received(String building, long number, List<Settled> givenUp) {
+        Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
+        if (!tenure.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
+            givenUp.forEach(parts -> tenure.log().record(Fact.newBuilder().setSettled(parts)));
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setParcelsDelivered(
+                                    Receipt.newBuilder().setBuilding(building).setNumber(number)));
+            tenure.heap().parcels().use(tenure.building(), parcels().heapBytes());
+            awaited.remove(building);
+            sendWhatIsDue();
+        }
+    }
+
+    void sendWhatIsDue() {
+        if (parcels().isEmpty() || tenure.isPaused()) {
+            return;
+        }
+        long nowUs = tenure.steadyUs();
+        for (String building : List.copyOf(parcels().buildings())) {
+            Awaited last = awaited.get(building);
+            if (last == null || nowUs - last.sentUs >= REPEAT_AFTER_US) {
+                awaited.put(building, new Awaited(last == null ? nowUs : last.sinceUs, nowUs));
+                ship(building, last != null);
+            }
+        }
+    }
+
+    void tick() {
+        for (Stage stage : parcels().isEmpty() || tenure.isPaused()
+                ? List.<Stage>of()
+                : parcels().heldStages()) {
+            if (deliveries.openStage(stage.getTxn()) >= stage.getNumber()) {
+                tenure.log()
+                        .record(Fact.newBuilder()
+                                .setParcelsReleased(
+                                        Parcel.newBuilder().setStage(stage).setNumber(tenure.uniqueId())));
+            }
+        }
+        sendWhatIsDue();
+    }
+
+    /** A repeat goes to every member, perhaps for days, so it has only one parcel. */
+    private void ship(String building, boolean isRepeat) {
+        PeerMessage.Builder message = PeerMessage.newBuilder();
+        Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
+        for (int count = 0, bytes = 0;
+                queued.hasNext() && count < (isRepeat ? 1 : MOST_PARCELS) && bytes < MOST_BYTES;
+                count++) {
+            Parcel parcel = queued.next();
+            bytes += parcel.getSerializedSize();
+            message.getShipmentBuilder().addParcels(parcel);
+        }
+        tenure.log()
+                .afterCommit(isRepeat ? () -> peers.sendAgain(building, message) : () -> peers.send(building, message));
+    }
+
+    private Parcels parcels() {
+        return tenure.state().parcels();
+    }
+}

@@ -1,0 +1,171 @@
+package org.rouse.shard.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Parcel;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Receipt;
+import org.rouse.messages.proto.Stage;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Names;
+import org.rouse.shard.proto.Decided;
+
+/**
+ * What this shard's commits have yet to put at other sites, and how far it has carried out what other sites have put here.
+ *
+ * <pre>
+ * held, after then --the stages before it are applied--> queued, with a number --its building's receipt--> forgotten
+ * </pre>
+ *
+ * <p>Numbers rise along each queue, over all leaders and epochs, and a queue is always sent from its head. So one number for each
+ * sender tells a shard which parcels are new. It moves on in the fact that carries a parcel out, so each is carried out once.
+ */
+public final class Parcels {
+    private static final int HEAP_BYTES_EACH = 512;
+    private static final int HEAP_BYTES_A_BYTE = 3;
+
+    private final Map<Stage, List<Parcel>> held = new LinkedHashMap<>();
+    private final Map<String, Map<Stage, Parcel>> queues = new TreeMap<>();
+    private final Map<String, Receipt> receipts = new TreeMap<>();
+    private long heapBytes;
+
+    public boolean isEmpty() {
+        return heapBytes == 0;
+    }
+
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    public int count() {
+        return held.values().stream().mapToInt(List::size).sum()
+                + queues.values().stream().mapToInt(Map::size).sum();
+    }
+
+    public List<Stage> heldStages() {
+        return List.copyOf(held.keySet());
+    }
+
+    /** Those for which a parcel is queued. */
+    public Set<String> buildings() {
+        return Collections.unmodifiableSet(queues.keySet());
+    }
+
+    /** Oldest first. */
+    public Collection<Parcel> queuedFor(String building) {
+        return Collections.unmodifiableCollection(
+                queues.getOrDefault(building, Map.of()).values());
+    }
+
+    /** Whether the building has yet to give its receipt for any of the commit. */
+    public boolean owes(TxnId txn, String building) {
+        return IntStream.rangeClosed(0, Limits.STAGES)
+                .mapToObj(number ->
+                        Stage.newBuilder().setTxn(txn).setNumber(number).build())
+                .anyMatch(stage -> queues.getOrDefault(building, Map.of()).containsKey(stage)
+                        || held.getOrDefault(stage, List.of()).stream()
+                                .anyMatch(parcel -> buildingOf(parcel).equals(building)));
+    }
+
+    /** The number of the last parcel from that building that has been carried out here, or zero. */
+    public long receivedFrom(String building) {
+        return receipts.getOrDefault(building, Receipt.getDefaultInstance()).getNumber();
+    }
+
+    void decided(Decided decided) {
+        Decision decision = decided.getDecision();
+        boolean committed = decision.getOutcome() == Outcome.COMMITTED;
+        if (decided.hasReceipt() && (committed || decision.getReason() == Reason.SUPERSEDED)) {
+            receipts.put(decided.getReceipt().getBuilding(), decided.getReceipt());
+        }
+        if (committed && decided.hasParcel()) {
+            Map<List<?>, Parcel.Builder> packed = new LinkedHashMap<>();
+            decision.getOpsList().stream().filter(Op::getToOtherSite).forEach(op -> packed.computeIfAbsent(
+                            List.of(Names.building(op.getBag()), op.getStage()), any -> decided.getParcel().toBuilder()
+                                    .setStage(Stage.newBuilder()
+                                            .setTxn(decision.getTxn())
+                                            .setNumber(op.getStage()))
+                                    .setNumber(
+                                            op.getStage() == 0
+                                                    ? decided.getParcel().getNumber()
+                                                    : 0))
+                    .addOps(op));
+            packed.values().forEach(parcel -> add(parcel.build()));
+        }
+    }
+
+    void release(Stage stage, long number) {
+        for (Parcel parcel : Objects.requireNonNullElse(held.remove(stage), List.<Parcel>of())) {
+            heapBytes -= weight(parcel);
+            add(parcel.toBuilder().setNumber(number).build());
+        }
+    }
+
+    void delivered(Receipt receipt) {
+        Iterator<Parcel> oldest =
+                queues.getOrDefault(receipt.getBuilding(), Map.of()).values().iterator();
+        while (oldest.hasNext()) {
+            Parcel parcel = oldest.next();
+            if (parcel.getNumber() > receipt.getNumber()) {
+                return;
+            }
+            heapBytes -= weight(parcel);
+            oldest.remove();
+        }
+        queues.remove(receipt.getBuilding());
+    }
+
+    void add(Parcel parcel) {
+        heapBytes += weight(parcel);
+        if (parcel.getNumber() == 0) {
+            held.computeIfAbsent(parcel.getStage(), any -> new ArrayList<>(1)).add(parcel);
+        } else {
+            queues.computeIfAbsent(buildingOf(parcel), any -> new LinkedHashMap<>())
+                    .put(parcel.getStage(), parcel);
+        }
+    }
+
+    List<Parcel> all() {
+        return Stream.concat(
+                        queues.values().stream().flatMap(queue -> queue.values().stream()),
+                        held.values().stream().flatMap(List::stream))
+                .toList();
+    }
+
+    void forgetAll() {
+        held.clear();
+        queues.clear();
+        heapBytes = 0;
+    }
+
+    Collection<Receipt> receipts() {
+        return receipts.values();
+    }
+
+    void setReceipts(List<Receipt> all) {
+        receipts.clear();
+        all.forEach(receipt -> receipts.put(receipt.getBuilding(), receipt));
+    }
+
+    private static String buildingOf(Parcel parcel) {
+        return Names.building(parcel.getOps(0).getBag());
+    }
+
+    private static long weight(Parcel parcel) {
+        return HEAP_BYTES_EACH + (long) HEAP_BYTES_A_BYTE * parcel.getSerializedSize();
+    }
+}

@@ -1,0 +1,63 @@
+package org.rouse.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where bags are kept, and so at which sites a transaction's lines would lock. */
+public interface SiteMap {
+    /** For a cluster that keeps every building in the data centres. */
+    SiteMap FLAT = new SiteMap() {
+        @Override
+        public String siteOf(String building) {
+            return "";
+        }
+
+        @Override
+        public boolean isStoreBag(String bag) {
+            return false;
+        }
+    };
+
+    /** Empty for the data centres, and null for a building that does not exist. */
+    @Nullable
+    String siteOf(String building);
+
+    /** It is asked only about the bags of other sites. */
+    boolean isStoreBag(String bag);
+
+    /** Whether the line puts into a store bag at another site than its home's, which locks nothing there. */
+    default boolean isSentFrom(String home, Line line) {
+        return line instanceof Line.Put put && !put.claims() && isAwayFrom(home, put.bag()) && isStoreBag(put.bag());
+    }
+
+    /** Why the lines may not run at this home, or null if they may. */
+    default @Nullable String objection(String home, List<Line> lines, boolean safety, boolean acrossSites) {
+        for (Line line : acrossSites && !safety ? List.<Line>of() : lines) {
+            String bag = line.bag();
+            if (bag != null && isAwayFrom(home, bag) && (acrossSites || !isSentFrom(home, line))) {
+                return bag + " is at another site than " + home
+                        + ", so this would lock at two sites, for as long as a line is down."
+                        + " Only put into store bags there, and let a rule there take the tuple and act"
+                        + (safety ? "; safety may never run across sites" : "; or else write 'across sites' first");
+            }
+        }
+        return null;
+    }
+
+    private boolean isAwayFrom(String home, String bag) {
+        String site = Names.belongsToNoBuilding(bag) ? null : siteOf(Names.building(bag));
+        return site != null && !site.equals(siteOf(home));
+    }
+
+    /** The building of the rule's first bag; or if that is a store bag at another site than the rule locks at, of the first that it locks. */
+    default String homeOf(Rule rule) {
+        String first = rule.home();
+        for (Line line : rule.acrossSites() ? List.<Line>of() : rule.lines()) {
+            String bag = line.bag();
+            if (bag != null && !Names.belongsToNoBuilding(bag) && !(line instanceof Line.Put && isStoreBag(bag))) {
+                return isAwayFrom(first, bag) ? Names.building(bag) : first;
+            }
+        }
+        return first;
+    }
+}
