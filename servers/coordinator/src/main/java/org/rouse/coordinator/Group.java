@@ -96,6 +96,7 @@ final class Group {
                 service = null;
                 held.remove();
             }
+            steerSoon();
         });
     }
 
@@ -121,7 +122,17 @@ final class Group {
     }
 
     void heardLeader(String leader, long term) {
-        loop.execute(() -> caller.heardLeader(leader, term));
+        if (!caller.confirms(leader, term)) {
+            loop.execute(() -> caller.heardLeader(leader, term));
+        }
+    }
+
+    /** Something has changed that may call for other members or another leader. */
+    void steerSoon() {
+        Steering leading = steering;
+        if (leading != null) {
+            loop.execute(leading::nudge);
+        }
     }
 
     /** Makes this member go on alone, unless it has a leader. */
@@ -261,6 +272,16 @@ final class Group {
         public void apply(long index, long term, byte[] entry) {
             appliedBytes += entry.length;
             service.apply(index, term, entry);
+            Steering leading = steering;
+            if (leading != null) {
+                leading.applied();
+            }
+        }
+
+        @Override
+        public void followersChanged() {
+            service.followersChanged();
+            steerSoon();
         }
 
         @Override

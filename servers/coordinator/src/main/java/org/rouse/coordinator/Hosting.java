@@ -523,6 +523,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     @Override
+    public void fitnessChanged() {
+        groups.forEach(Group::steerSoon);
+    }
+
+    @Override
     public void offered(Directory offer) {
         loop.execute(() -> file.offer(offer, mark.get()));
     }

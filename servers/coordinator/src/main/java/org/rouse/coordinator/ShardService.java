@@ -33,6 +33,7 @@ final class ShardService implements ReplicatedService {
     private final Shard shard;
     private final SharedHistory history;
     private final Pulse pulse;
+    private final boolean hasOwnThread;
     private final SiteRevocations revocations;
     private final Loop loop;
     private final Executor background;
@@ -47,6 +48,7 @@ final class ShardService implements ReplicatedService {
             SiteRevocations revocations) {
         this.revocations = revocations;
         pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
+        hasOwnThread = leadersLoop != null;
         this.history = history;
         this.shard = shard;
         this.loop = loop;
@@ -157,6 +159,16 @@ final class ShardService implements ReplicatedService {
             result.accept(
                     Result.newBuilder().setInstalled(shard.installedVersion()).build());
         }
+    }
+
+    @Override
+    public boolean needsProbes() {
+        return hasOwnThread;
+    }
+
+    @Override
+    public void followersChanged() {
+        shard.followersChanged();
     }
 
     @Override

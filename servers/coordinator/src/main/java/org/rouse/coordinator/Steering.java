@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,6 +56,16 @@ final class Steering {
     private long countedUs;
     private long countedBytes;
     private Loop.Timer timer = () -> {};
+    private Pace pace = Pace.STEERING;
+
+    private enum Pace {
+        /** Something is not as wanted. */
+        STEERING,
+        /** Only the load has yet to be reported. */
+        COUNTING_LOAD,
+        RESTING,
+        STOPPED
+    }
 
     Steering(Group group, Loop loop, Group.Node node, Member member, ReplicatedService service, long term) {
         this.group = group;
@@ -77,7 +88,7 @@ final class Steering {
         return lead;
     }
 
-    /** Repeats itself until it is stopped. */
+    /** Repeats itself until all is as wanted. */
     void steer() {
         Placement placement = group.placement();
         List<String> ready = member.status().ready().stream()
@@ -97,7 +108,6 @@ final class Steering {
         if (before != null && before.getCounting() && !counting) {
             peers.announce();
         }
-        timer = loop.after(STEER_US, this::steer);
         boolean wasHung = service.isHung();
         service.probe();
         if (service.isHung() && !wasHung) {
@@ -113,10 +123,39 @@ final class Steering {
         } else if (successor != null && (service.isHung() || service.drain())) {
             member.transferLeadership(successor);
         }
+        boolean isSettled = !counting
+                && awaited.isEmpty()
+                && says(self, beat -> !beat.getSlow() && !mustLeave(beat))
+                && !service.needsProbes()
+                && placement.getHoldersCount() == placement.getWantedCount()
+                && Set.copyOf(member.members()).equals(Set.copyOf(placement.getWantedList()));
+        go(!isSettled ? Pace.STEERING : load > 0 || group.appliedBytes() > countedBytes ? Pace.COUNTING_LOAD : Pace.RESTING);
+    }
+
+    /** The placement, the followers or a node's fitness has changed. */
+    void nudge() {
+        if (pace == Pace.COUNTING_LOAD || pace == Pace.RESTING) {
+            steer();
+        }
+    }
+
+    void applied() {
+        if (pace == Pace.RESTING) {
+            countedUs = loop.nowUs();
+            go(Pace.COUNTING_LOAD);
+        }
     }
 
     void stop() {
+        go(Pace.STOPPED);
+    }
+
+    private void go(Pace next) {
+        pace = next;
         timer.cancel();
+        if (next == Pace.STEERING || next == Pace.COUNTING_LOAD) {
+            timer = loop.after(next == Pace.STEERING ? STEER_US : LOAD_OVER_US, this::steer);
+        }
     }
 
     private long load() {
@@ -176,7 +215,7 @@ final class Steering {
                 .filter(heir ->
                         peers.newestVersion(heir) > own || (peers.newestVersion(heir) == own && heir.equals(preferred)))
                 .orElse("");
-        if (better.isEmpty() || !(awaited.isEmpty() || awaited.equals(better))) {
+        if (better.isEmpty() || !awaited.equals(better)) {
             unfitUntilUs = loop.nowUs() + PROBATION_US;
         }
         awaited = better;

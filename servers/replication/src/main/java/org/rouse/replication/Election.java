@@ -27,7 +27,6 @@ import org.rouse.replication.store.GroupStore;
 final class Election {
 
     private static final long JITTER_US = 100_000;
-    private static final long ASK_AGAIN_US = 50_000;
     /** How far apart two members may notice that a node is lost. With shorter turns the first would inherit all that it led. */
     private static final long NOTICING_US = 60_000;
 
@@ -97,11 +96,15 @@ final class Election {
     }
 
     void leaderIsAlive() {
+        leaderWasAlive(seat.nowUs());
+    }
+
+    void leaderWasAlive(long atUs) {
         ask = null;
         recoverableSinceUs = NEVER;
         quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
-        leaderHeardUs = seat.nowUs();
+        leaderHeardUs = atUs;
         gaveWay = false;
         dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US / 4);
     }
@@ -118,7 +121,7 @@ final class Election {
         forsakeLeaderIfGone();
         if (seat.nowUs() < dueUs || isLoyal() || !store.isSynced()) {
             // A recovery needs every answer of two rounds, so one lost message must not cost it a whole term.
-            if (ask != null && askedUs <= seat.nowUs() - ASK_AGAIN_US) {
+            if (ask != null && askedUs <= seat.nowUs() - patience.askAgainUs()) {
                 askTheSilent(ask);
             }
             return;

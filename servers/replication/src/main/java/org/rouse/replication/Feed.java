@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import org.rouse.replication.proto.Rest;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
@@ -17,6 +18,7 @@ import org.rouse.replication.store.Snapshot;
  *
  * <pre>
  * entries --the next one is compacted away--> snapshot --its index is acknowledged--> entries
+ * entries --all is committed, and the member agrees to an offer--> resting --an entry, any other word, or a change of its node--> entries
  * </pre>
  *
  * <p>It sends without waiting, up to a window. Messages arrive in order, so the member sees any loss as a gap before
@@ -48,6 +50,12 @@ final class Feed {
     private long durableIndex;
     private boolean rejoined;
 
+    /** Numbers the present offer of a rest. Whatever wakes the feed voids it. */
+    private int offer = 1;
+
+    /** The token under which the member rests, or zero. */
+    private long restToken;
+
     Feed(String node, MemberSender outbox) {
         this.node = node;
         this.outbox = outbox;
@@ -58,7 +66,22 @@ final class Feed {
     }
 
     long heardUs() {
-        return heardUs;
+        return restToken == 0 ? heardUs : Math.max(heardUs, seat.sentry().heardUs(node));
+    }
+
+    boolean isResting() {
+        return restToken != 0;
+    }
+
+    /** Whether heartbeats are of no use until the {@link Sentry} has news of its node. */
+    boolean isLost() {
+        return seat.sentry().isLost(node) && !heardWithin(LIVE_US);
+    }
+
+    void wake() {
+        heardUs = heardUs();
+        restToken = 0;
+        offer++;
     }
 
     long durableIndex() {
@@ -86,6 +109,7 @@ final class Feed {
         heardUs = seat.nowUs();
         rejoined = message.getRejoined();
         durableIndex = Math.min(progress.getDurableIndex(), raft.lastIndex());
+        restToken = progress.getRest().getOffer() == offer ? progress.getRest().getToken() : 0;
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= durableIndex) {
             inFlightBytes -= inFlight.removeFirst().bytes;
         }
@@ -135,12 +159,24 @@ final class Feed {
         }
     }
 
-    void tick() {
+    /** {@code mayRest} says that the leader has nothing to do. */
+    void tick(boolean mayRest) {
+        long token = seat.sentry().tokenOf(node);
+        if (!mayRest || (isResting() && restToken != token)) {
+            wake();
+        }
+        if (isResting()) {
+            return;
+        }
         if (!heardWithin(ABANDON_SNAPSHOT_US)) {
             snapshot = null;
         }
         if (seat.nowUs() - sentUs >= HEARTBEAT_US) {
-            sendAppend(append());
+            Append.Builder heartbeat = append();
+            if (mayRest && token != 0 && isReady() && durableIndex == raft.lastIndex()) {
+                heartbeat.setRest(Rest.newBuilder().setOffer(offer).setToken(seat.sentry().ownToken()));
+            }
+            sendAppend(heartbeat);
             if (snapshot != null) {
                 sendPiece(piece(snapshot));
             }
@@ -148,7 +184,7 @@ final class Feed {
     }
 
     private boolean heardWithin(long spanUs) {
-        return heardUs > seat.nowUs() - spanUs;
+        return heardUs() > seat.nowUs() - spanUs - seat.sentry().lagUs(node);
     }
 
     private void rewind(Position to) {
@@ -171,6 +207,7 @@ final class Feed {
     }
 
     private void sendEntries() {
+        wake();
         Append.Builder append = append();
         long index = lastSent.getIndex();
         int bytes = 0;

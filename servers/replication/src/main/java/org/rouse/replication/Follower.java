@@ -1,5 +1,7 @@
 package org.rouse.replication;
 
+import org.jspecify.annotations.Nullable;
+import org.rouse.replication.proto.Rest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +38,9 @@ final class Follower {
     private long reportedUs;
     private long remindedUs = Long.MIN_VALUE;
 
+    /** The leader's offer, while this member rests on it. */
+    private @Nullable Rest rest;
+
     /** The installer is given a snapshot that the log does not reach, and the file that it is saved in. */
     Follower(String leader, int term, MemberSender outbox, GroupStore store, ObjLongConsumer<Snapshot> installer) {
         this.leader = leader;
@@ -54,7 +59,8 @@ final class Follower {
         OptionalLong agreed = raft.accept(leader, term, append);
         if (agreed.isPresent()) {
             agreesUpTo(agreed.getAsLong());
-            reportDue |= outbox.seat().nowUs() - reportedUs >= REPORT_US;
+            rest = mayRest(append) ? append.getRest() : null;
+            reportDue |= rest != null || outbox.seat().nowUs() - reportedUs >= REPORT_US;
             return;
         }
         report(Progress.newBuilder()
@@ -62,6 +68,30 @@ final class Follower {
                 .setGap(Gap.newBuilder()
                         .setLast(raft.last())
                         .setCommitted(Objects.requireNonNull(raft.find(raft.commitIndex())))));
+    }
+
+    boolean isResting() {
+        return rest != null;
+    }
+
+    /**
+     * Ends the rest if it has been disturbed, or the leader's node no longer stands by it.
+     *
+     * @return when that node was last heard
+     */
+    long reviewRest(boolean disturbed) {
+        Sentry sentry = outbox.seat().sentry();
+        if (disturbed || (rest != null && sentry.tokenOf(leader) != rest.getToken())) {
+            rest = null;
+        }
+        return Math.max(reportedUs, sentry.heardUs(leader));
+    }
+
+    private boolean mayRest(Append append) {
+        return append.hasRest()
+                && append.getRest().getToken() == outbox.seat().sentry().tokenOf(leader)
+                && raft.commitIndex() == raft.lastIndex()
+                && outbox.boot().hasRejoined();
     }
 
     /** The answers wait in the leader's queue, and show it afterwards that it still has its majority. */
@@ -137,6 +167,9 @@ final class Follower {
     private void report(Progress.Builder progress) {
         reportDue = false;
         reportedUs = outbox.seat().nowUs();
+        if (rest != null) {
+            progress.setRest(rest.toBuilder().setToken(outbox.seat().sentry().ownToken()));
+        }
         if (raft.term() == term) {
             outbox.send(leader, Envelope.newBuilder().setProgress(progress.setDurableIndex(durableIndex)));
         }

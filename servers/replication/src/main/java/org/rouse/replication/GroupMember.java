@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import org.rouse.platform.Loop;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
  * Runs a member on its loop. Each message, tick and sync is one step, which ends by sending and writing whatever it
  * produced. The host's calls only leave work for the next step, so the machine may make them while it applies. A step
  * that throws halts the node: its state can no longer be trusted, and the other members carry on.
+ *
+ * <p>A member at rest has no tick. Any step starts it again, and the {@link Sentry} makes one when a node of the group changes.
  */
 final class GroupMember implements Member {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
@@ -45,6 +48,11 @@ final class GroupMember implements Member {
     private boolean stopped;
     private long tickedUs;
     private boolean stalled;
+    private boolean resting;
+    private Loop.Timer ticker = () -> {};
+    private final Runnable alert = () -> later(this::tick);
+    private List<String> watched = List.of();
+    private MemberStatus ticked;
     private long complainAtUs;
 
     GroupMember(Seat seat, Machine machine, NodeLog log, Halt halt, Runnable onStop) {
@@ -59,12 +67,13 @@ final class GroupMember implements Member {
         StoredLog stored = store.open();
         roles = newRoles(stored);
         status = roles.status();
+        ticked = status;
         later(() -> {
             roles.resume(stored.standing().getCommitIndex());
             seat.transport().listen(seat.mailbox(), seat.loop(), (from, bytes) -> step(() -> receive(from, bytes)));
             tickedUs = seat.nowUs();
             complainAtUs = tickedUs + COMPLAIN_US / 4;
-            seat.loop().after(seat.random().nextLong(TICK_US), () -> step(this::tick));
+            tickAfter(seat.random().nextLong(TICK_US));
         });
     }
 
@@ -87,7 +96,7 @@ final class GroupMember implements Member {
 
     @Override
     public boolean isUnderWay(long term) {
-        return term == term() && leader() != null;
+        return term == term() && leader() != null && boot.hasRejoined();
     }
 
     @Override
@@ -148,8 +157,8 @@ final class GroupMember implements Member {
     public void changeMembers(List<String> voters) {
         ReplicaNode.checkMembers(seat.group(), voters);
         RaftLeader leader = roles.serving();
-        if (leader != null) {
-            leader.want(List.copyOf(voters));
+        if (leader != null && leader.want(List.copyOf(voters))) {
+            later(() -> {});
         }
     }
 
@@ -163,6 +172,7 @@ final class GroupMember implements Member {
         RaftLeader leader = roles.serving();
         if (leader != null && to > fence()) {
             leader.raiseFence(to);
+            later(() -> {});
         }
     }
 
@@ -195,6 +205,10 @@ final class GroupMember implements Member {
         } else if (!stopped) {
             stopped = true;
             standIn.dismiss();
+            seat.sentry().watch(alert, seat.loop(), List.of());
+            if (roles.raft().isLeader()) {
+                seat.sentry().renewToken();
+            }
             roles.close();
             if (remove) {
                 store.remove();
@@ -221,6 +235,9 @@ final class GroupMember implements Member {
         if (!stopped && !halt.isHalted()) {
             inStep = true;
             try {
+                if (resting) {
+                    wake();
+                }
                 work.run();
                 roles.endStep();
                 if ((roles.serving() != null) != (status.role() == MemberStatus.Role.LEADER)
@@ -247,6 +264,13 @@ final class GroupMember implements Member {
         tickedUs = nowUs;
         roles.tick(stalled);
         status = roles.status();
+        tellOfChanges();
+        resting = roles.isResting();
+        if (resting) {
+            ticker.cancel();
+            standIn.dismiss();
+            return;
+        }
         if (status.leader() != null) {
             complainAtUs = nowUs + COMPLAIN_US / 4;
         } else if (nowUs >= complainAtUs) {
@@ -255,7 +279,33 @@ final class GroupMember implements Member {
         }
         // Rounded up to ticks, two members whose ticks coincide would split the vote again and again.
         long untilElectionUs = roles.electionDueUs() - nowUs;
-        seat.loop().after(untilElectionUs > 0 ? Math.min(TICK_US, untilElectionUs) : TICK_US, () -> step(this::tick));
+        tickAfter(untilElectionUs > 0 ? Math.min(TICK_US, untilElectionUs) : TICK_US);
+    }
+
+    private void tellOfChanges() {
+        List<String> others = roles.others();
+        if (!others.equals(watched)) {
+            watched = others;
+            seat.sentry().watch(alert, seat.loop(), others);
+        }
+        if (roles.serving() != null && !(status.ready().equals(ticked.ready()) && status.members().equals(ticked.members()))) {
+            machine.followersChanged();
+        }
+        ticked = status;
+    }
+
+    private void wake() {
+        resting = false;
+        tickedUs = seat.nowUs();
+        complainAtUs = tickedUs + COMPLAIN_US / 4;
+        roles.wake();
+        tickAfter(TICK_US);
+    }
+
+    /** A tick takes its turn behind the messages that wait, so the ticks of many groups cannot crowd those out. */
+    private void tickAfter(long delayUs) {
+        ticker.cancel();
+        ticker = seat.loop().after(delayUs, alert);
     }
 
     private void receive(String from, byte[] bytes) {

@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -171,8 +172,46 @@ final class RaftLeader {
                 successor = null;
             }
             changeMembers();
-            feeds.values().forEach(Feed::tick);
+            boolean mayRest = hasNothingToDo();
+            feeds.values().forEach(feed -> feed.tick(mayRest));
         }
+    }
+
+    /** Whether it needs no tick: a majority rests, and so does every member that can be reached. */
+    boolean isResting() {
+        int resting = 1;
+        for (Feed feed : feeds.values()) {
+            if (feed.isResting() && feed.isReady()) {
+                resting++;
+            } else if (!feed.isLost()) {
+                return false;
+            }
+        }
+        return resting >= Quorum.majority(raft.voters().size()) && hasNothingToDo();
+    }
+
+    /** The time without ticks was no stall. */
+    void wake() {
+        tickedUs = seat.nowUs();
+        listeningSinceUs = Math.max(listeningSinceUs, seat.sentry().listeningSinceUs());
+    }
+
+    /** The member has said something that one at rest does not. */
+    void heardStir(String node) {
+        Feed feed = feeds.get(node);
+        if (feed != null && feed.isResting()) {
+            feed.wake();
+        }
+    }
+
+    private boolean hasNothingToDo() {
+        return raft.commitIndex() == raft.lastIndex()
+                && queue.isEmpty()
+                && successor == null
+                && !givingUp
+                && !recovering
+                && raft.members().getLearnersCount() == 0
+                && (wantedVoters.isEmpty() || Set.copyOf(wantedVoters).equals(Set.copyOf(raft.voters())));
     }
 
     void handOver(String node, Haste newHaste) {
@@ -190,8 +229,11 @@ final class RaftLeader {
         ready().forEach(node -> handOver(node, Haste.ONCE_COMMITTED));
     }
 
-    void want(List<String> voters) {
+    /** Tells whether the wish is new. */
+    boolean want(List<String> voters) {
+        boolean isNew = !voters.equals(wantedVoters);
         wantedVoters = voters;
+        return isNew;
     }
 
     void raiseFence(long to) {

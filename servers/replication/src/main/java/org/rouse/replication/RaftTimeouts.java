@@ -5,13 +5,14 @@ import org.rouse.replication.store.GroupStore;
 
 /**
  * Every wait of a member for the others. Each is what suffices on a good network, plus what this node has measured of its
- * links and its disk. No safety rests on them.
+ * links, its disk and the nodes' loops. No safety rests on them.
  */
 final class RaftTimeouts {
     /** A leader sends something every 100 ms, and its {@link StandIn} may take 150 ms more to step in. */
     private static final long SILENCE_US = 400_000;
 
     private static final long LOYAL_US = 300_000;
+    private static final long ASK_AGAIN_US = 50_000;
     private static final long RETRY_US = 100_000;
     private static final long ALONE_US = 600_000;
     private static final long HANDOVER_US = 250_000;
@@ -32,12 +33,17 @@ final class RaftTimeouts {
         return SILENCE_US
                 + (leader == null
                         ? ballotUs() + links().jitterUs()
-                        : seat.transport().delays(leader).jitterUs());
+                        : seat.transport().delays(leader).jitterUs() + 2 * seat.sentry().lagUs(leader));
     }
 
     /** From the last word of its leader until it helps another to stand. */
     long loyalUs() {
         return LOYAL_US + silenceUs() - SILENCE_US;
+    }
+
+    /** Until a member that has not answered is asked again. */
+    long askAgainUs() {
+        return ASK_AGAIN_US + links().roundTripUs();
     }
 
     /** Between two trials. */
@@ -73,9 +79,11 @@ final class RaftTimeouts {
 
     private Delays links() {
         Delays worst = Delays.NONE;
+        long lagUs = 0;
         for (String voter : raft.voters()) {
             worst = worst.or(seat.transport().delays(voter));
+            lagUs = Math.max(lagUs, seat.sentry().lagUs(voter));
         }
-        return worst;
+        return new Delays(worst.roundTripUs() + lagUs, worst.jitterUs());
     }
 }

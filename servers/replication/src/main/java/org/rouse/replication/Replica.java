@@ -22,7 +22,7 @@ public interface Replica {
     @Nullable
     String leader();
 
-    /** Whether this member knows the leader of that term to lead still, so that the term's entries are no replay of an old log. */
+    /** Whether this member has rejoined and knows the leader of that term to lead still, so that the term's entries are no replay of an old log. */
     default boolean isUnderWay(long term) {
         return true;
     }
@@ -51,6 +51,9 @@ public interface Replica {
 
         /** This member leads, and has applied every entry of earlier terms. */
         void startedLeading(long term);
+
+        /** On the leader: a member has rejoined, caught up or fallen behind, or the voters have changed. */
+        default void followersChanged() {}
 
         /** Called before anything of a later leader is applied or restored. */
         void stoppedLeading();

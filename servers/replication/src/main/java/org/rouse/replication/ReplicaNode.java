@@ -23,6 +23,7 @@ public final class ReplicaNode {
     private final Aides aides;
     private final Halt halt;
     private final NodeLog log;
+    private final Sentry sentry;
     private final Set<String> running = new HashSet<>();
 
     /**
@@ -39,6 +40,7 @@ public final class ReplicaNode {
         this.sizes = sizes;
         halt = new Halt(fatal);
         log = new NodeLog(disk, halt, sizes.segmentBytes());
+        sentry = new Sentry(aides.standIn(), transport, this.random.nextLong() ^ aides.standIn().wallUs(), halt::isHalted);
     }
 
     public List<String> groupsOnDisk() {
@@ -85,7 +87,7 @@ public final class ReplicaNode {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides, outlook);
+        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides, sentry, outlook);
         return new GroupMember(seat, machine, log, halt, () -> stopped(group));
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,10 @@ final class Roles {
         if (closed) {
             return;
         }
+        reviewRest(true);
+        if (leader != null) {
+            leader.heardStir(from);
+        }
         boot.heardOfFounding(message.getFoundingBootsList());
         int term = message.getTerm();
         // This covers a refused trial, whose term MicroRaft ignores: the group might then never elect anyone.
@@ -139,16 +144,44 @@ final class Roles {
 
     void tick(boolean stalled) {
         boot.rejoinIfAFounder(seat);
+        reviewRest(false);
         if (leader != null) {
             election.leaderIsAlive();
             leader.tick();
-        } else if (!stalled && !closed) {
+        } else if (!stalled && !closed && !isResting()) {
             if (follower != null) {
                 follower.tick();
             }
             election.tick();
         }
         briefStandIn();
+    }
+
+    /** Whether nothing can happen without a message, a call or the {@link Sentry}'s news. */
+    boolean isResting() {
+        return leader != null ? leader.isResting() : follower != null && follower.isResting();
+    }
+
+    /** Ticks begin again. */
+    void wake() {
+        if (leader != null) {
+            leader.wake();
+        }
+    }
+
+    /** The other nodes that this member depends on. */
+    List<String> others() {
+        return Stream.of(raft.voters().stream(), raft.members().getLearnersList().stream(), Stream.ofNullable(raft.leader()))
+                .flatMap(nodes -> nodes)
+                .filter(node -> !node.equals(seat.self()))
+                .distinct()
+                .toList();
+    }
+
+    private void reviewRest(boolean disturbed) {
+        if (follower != null && follower.isResting()) {
+            election.leaderWasAlive(follower.reviewRest(disturbed));
+        }
     }
 
     long electionDueUs() {
@@ -273,7 +306,11 @@ final class Roles {
         if (follower != null && store.hasChanges()) {
             store.flush(raft.standing());
         }
+        boolean admitsAMember = raft.entry(index).hasRejoined();
         applier.apply(raft, index);
+        if (serving && admitsAMember) {
+            machine.followersChanged();
+        }
         if (leader != null && index == leader.openingIndex()) {
             serving = true;
             machine.startedLeading(leader.term());

@@ -18,6 +18,7 @@ record Seat(
         RandomGenerator random,
         Sizes sizes,
         Aides aides,
+        Sentry sentry,
         Outlook outlook) {
     String self() {
         return transport.self();

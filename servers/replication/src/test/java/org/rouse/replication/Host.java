@@ -110,8 +110,8 @@ final class Host {
     void deliver(String from, String mailbox, byte[] message) {
         Life now = life;
         Transport.Receiver receiver = now == null ? null : now.receivers.get(mailbox);
-        if (now != null && receiver != null) {
-            now.execute(() -> receiver.receive(from, message));
+        if (receiver != null) {
+            receiver.receive(from, message);
         }
     }
 
@@ -198,7 +198,7 @@ final class Host {
 
         @Override
         public void listen(String mailbox, Loop loop, Receiver receiver) {
-            receivers.put(mailbox, receiver);
+            receivers.put(mailbox, (from, message) -> loop.execute(() -> receiver.receive(from, message)));
         }
     }
 }

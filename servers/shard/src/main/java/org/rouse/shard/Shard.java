@@ -269,6 +269,12 @@ public final class Shard implements Replica.Machine {
         slowFromUs.ifPresent(fromUs -> runner.tell(leader -> leader.dateInherited(fromUs)));
     }
 
+    /** Old entries cannot tell a member what time it is, and a shard at rest makes no new ones. */
+    @Override
+    public void followersChanged() {
+        runner.tell(leader -> leader.tenure().agenda().run(() -> leader.tenure().log().afterBarrier(() -> {})));
+    }
+
     @Override
     public void stoppedLeading() {
         if (overhaul != null) {

@@ -44,7 +44,7 @@ public final class LeaderCaller {
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
     private volatile @Nullable String leader;
     private volatile long leaderTerm;
-    private long leaderHeardUs;
+    private volatile long leaderHeardUs;
     private long nextId;
     private boolean ticking;
 
@@ -75,6 +75,15 @@ public final class LeaderCaller {
     /** That node's term, or zero. Any thread may ask. */
     public long leaderTerm() {
         return leaderTerm;
+    }
+
+    /** Takes the word in if it is no news, and tells whether it was none. Any thread may call it. */
+    public boolean confirms(String node, long term) {
+        boolean isKnown = term == leaderTerm && node.equals(leader);
+        if (isKnown) {
+            leaderHeardUs = loop.nowUs();
+        }
+        return isKnown;
     }
 
     public void heardLeader(String node, long term) {

@@ -42,6 +42,11 @@ public final class NodeHeartbeats {
     private static final long COMPLAIN_US = 30_000_000;
     private static final long VISIT_US = 5_000_000;
 
+    /** Each election is announced, in a heartbeat that names every group. So those that name many keep apart. */
+    private static final long APART_US_A_GROUP = 200;
+
+    private static final int FEW_GROUPS = 20;
+
     /** A node with an old or empty disk may know none of those that are up, so the hub calls those that it misses, in turn. */
     private static final int MISSED_CALLED_A_BEAT = 8;
 
@@ -64,6 +69,7 @@ public final class NodeHeartbeats {
     private long askedAsHubUs = Long.MIN_VALUE / 2;
     private int missedTurn;
     private long mayFetchUs = Long.MIN_VALUE;
+    private long mayAnnounceUs = Long.MIN_VALUE;
     private boolean beatQueued;
     private boolean diskHung;
     private String fetchingFrom = "";
@@ -107,6 +113,9 @@ public final class NodeHeartbeats {
 
         void heardLead(String from, Lead lead);
 
+        /** A node has come up, or has changed in how fit it is to lead. */
+        void fitnessChanged();
+
         void offered(Directory directory);
     }
 
@@ -141,7 +150,11 @@ public final class NodeHeartbeats {
         loop.execute(() -> {
             if (!beatQueued) {
                 beatQueued = true;
-                loop.execute(this::beat);
+                if (loop.nowUs() >= mayAnnounceUs) {
+                    loop.execute(this::beatAheadOfTime);
+                } else {
+                    loop.after(mayAnnounceUs - loop.nowUs(), this::beatAheadOfTime);
+                }
             }
         });
     }
@@ -267,8 +280,12 @@ public final class NodeHeartbeats {
         loop.after(BEAT_US, this::tick);
     }
 
-    private void beat() {
+    private void beatAheadOfTime() {
         beatQueued = false;
+        beat();
+    }
+
+    private void beat() {
         Directory directory = node.directory();
         follow(directory);
         Map<String, Heartbeat> up = new TreeMap<>();
@@ -297,6 +314,7 @@ public final class NodeHeartbeats {
                         .addAllCopying(node.copying())
                         .addAllHung(node.hung()))
                 .build();
+        mayAnnounceUs = loop.nowUs() + APART_US_A_GROUP * (own.getLeadsCount() + own.getLeaderlessCount() - FEW_GROUPS);
         partners.forEach(peer -> post.send(peer, beat));
         up.put(self, beat.getHeartbeat());
         if (partners.size() < directory.getCoordinatorsCount()) {
@@ -453,7 +471,11 @@ public final class NodeHeartbeats {
         Directory own = node.directory();
         boolean foreign = PeerSurvey.isForeign(own, node.mark(), beat);
         boolean inside = !foreign && transport.isMember(from);
+        Heartbeat before = fresh(from, heard.get(from));
         (inside ? heard : outsiders).put(from, new Heard(beat, loop.nowUs()));
+        if (inside && partners.contains(from) && (before == null || !isAsFit(before, beat))) {
+            node.fitnessChanged();
+        }
         (inside ? outsiders : heard).remove(from);
         boolean newer = beat.getDirectoryVersion() > own.getVersion();
         for (Lead lead : inside ? beat.getLeadsList() : List.<Lead>of()) {
@@ -475,6 +497,13 @@ public final class NodeHeartbeats {
                             .setChecksCluster(true)
                             .build());
         }
+    }
+
+    private static boolean isAsFit(Heartbeat one, Heartbeat other) {
+        return one.getSlow() == other.getSlow()
+                && one.getStopping() == other.getStopping()
+                && one.getNewestVersion() == other.getNewestVersion()
+                && one.getHungList().equals(other.getHungList());
     }
 
     private record Heard(Heartbeat heartbeat, long atUs) {}

@@ -12,7 +12,12 @@ public interface ReplicatedService extends Replica.Machine, Service {
         return false;
     }
 
-    /** Called ten times a second while this member leads. */
+    /** Whether it leads on a thread of its own, which nothing else watches. */
+    default boolean needsProbes() {
+        return false;
+    }
+
+    /** Called ten times a second while this member leads, if it needs that. */
     default void probe() {}
 
     /** Whether a thread that it needs in order to lead has stopped answering probes. Any thread may ask. */
