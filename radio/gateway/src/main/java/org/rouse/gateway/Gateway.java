@@ -126,8 +126,13 @@ public final class Gateway {
             ToGateway message = ToGateway.parseFrom(bytes);
             Attached attached = cells.get(message.getCell());
             Session session = attached == null ? null : attached.sessions().get(message.getBuilding());
-            if (session != null && directory.isCoordinator(from)) {
+            if (attached != null && session != null && directory.isCoordinator(from)) {
+                int epoch = attached.cell().epoch();
                 session.receive(from, message);
+                // The cell's other shards go by its epoch.
+                if (attached.cell().epoch() != epoch) {
+                    attached.sessions().values().forEach(Session::wake);
+                }
             } else {
                 droppedMessages++;
             }
@@ -163,5 +168,6 @@ public final class Gateway {
                         .setMembers(shard.getMembersList());
             }
         }
+        attached.sessions().values().forEach(session -> session.setSharesItsCell(buildings.size() > 1));
     }
 }

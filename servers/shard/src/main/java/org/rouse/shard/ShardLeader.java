@@ -69,8 +69,6 @@ import org.rouse.shard.state.ShardState;
  * it would another shard's, through {@link ShardSender} and {@link #fromShard}.
  */
 final class ShardLeader {
-    private static final long TICK_US = 50_000;
-
     private final Tenure tenure;
     private final Transport transport;
     private final ShardSender peers;
@@ -177,7 +175,7 @@ final class ShardLeader {
             firings.followPlan();
             tenure.agenda().matchNow();
             followPlan();
-            tick();
+            tenure.ticker().start(this::tick);
         });
     }
 
@@ -236,8 +234,12 @@ final class ShardLeader {
     }
 
     void fromGateway(String gateway, FromGateway message) {
-        tenure.agenda()
-                .run(() -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message)));
+        Runnable hearing = () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message));
+        if (message.getItemsCount() == 0) {
+            tenure.agenda().runQuietly(hearing);
+        } else {
+            tenure.agenda().run(hearing);
+        }
     }
 
     private void hear(String gateway, FromGateway message) {
@@ -422,7 +424,7 @@ final class ShardLeader {
     }
 
     private void tick() {
-        tenure.lateness().tickBegins();
+        tenure.ticker().briskIf(!tenure.quarantine().isEmpty());
         vital("the watch for a suspended machine", tenure.suspensions()::look);
         vital("the care of gateways' sessions", cells::tick);
         vital("the clock", clock::tick);
@@ -439,9 +441,5 @@ final class ShardLeader {
         deferrable("the logging of waste", () -> tenure.rations().tick(this::logBooks));
         vital("the keeping of time", tenure.log()::keepTime);
         deferrable("the indexing of bags", tenure.indexer()::poll);
-        tenure.lateness().ticked(TICK_US);
-        // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
-        tenure.loop().after(TICK_US, () -> tenure.loop()
-                .execute(() -> tenure.agenda().run(this::tick)));
     }
 }

@@ -1,5 +1,6 @@
 package org.rouse.platform.mesh;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Mesh implements Transport {
     private final Map<String, MeshRoute> coordinators = new ConcurrentSkipListMap<>();
     private final Gauges gauges = new Gauges();
     private volatile Predicate<String> isMeasured = node -> true;
+    private final AtomicBoolean ticking = new AtomicBoolean(true);
     private int relayTurn;
 
     private Mesh(Transport wire, Loop loop, int life) {
@@ -102,6 +104,9 @@ public final class Mesh implements Transport {
         link.use(nowUs);
         MeshRoute.Stamped stamped = link.stamp(message, life, nowUs);
         send(stamped.relay(), node, mailbox, stamped.bytes());
+        if (!ticking.get() && ticking.compareAndSet(false, true)) {
+            loop.execute(() -> loop.after(DOUBT_AFTER_US, this::tick));
+        }
     }
 
     @Override
@@ -197,7 +202,9 @@ public final class Mesh implements Transport {
     private void tick() {
         long nowUs = loop.nowUs();
         long periodUs = coordinator ? BEAT_US : PROBE_EVERY_US;
-        loop.after(periodUs - Math.floorMod(nowUs + life, periodUs), this::tick);
+        // A gateway ticks only while an answer is owed. Whatever is sent from here on starts that again.
+        ticking.set(coordinator);
+        boolean isOwed = false;
         List<MeshRoute> known = new ArrayList<>(coordinators.size());
         for (MeshRoute link : coordinators.values()) {
             if (link.wasUsedSince(nowUs - KNOWN_US)) {
@@ -218,6 +225,10 @@ public final class Mesh implements Transport {
                             >= DOUBT_AFTER_US + delays(link.node).answerUs()) {
                 seek(link, known, nowUs);
             }
+            isOwed |= link.unansweredUs(nowUs) >= 0 || link.relay() != null;
+        }
+        if (coordinator || (isOwed && ticking.compareAndSet(false, true))) {
+            loop.after(periodUs - Math.floorMod(nowUs + life, periodUs), this::tick);
         }
     }
 

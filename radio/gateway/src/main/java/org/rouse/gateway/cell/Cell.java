@@ -129,6 +129,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         air.strain().measure();
     }
 
+    @Override
+    public void restsOnStandby() {
+        stalls.rest();
+    }
+
     /** A backup that has never served knows of no device, and must not be taken for better off than it is. */
     @Override
     public boolean hasLostRadio(String gateway) {

@@ -7,7 +7,7 @@ package org.rouse.gateway.cell;
  * <p>A gateway that stalls again and again would then hear nothing, so it takes what has queued after all but the first.
  */
 final class GatewayStalls {
-    /** A shard allows a second for the error of a sample's time, and a session ticks many times in this. */
+    /** A shard allows a second for the error of a sample's time, and a session that serves ticks at least once a second. */
     private static final long STALL_US = 1_500_000;
 
     /** The frames that queued have been read by then. */
@@ -26,6 +26,11 @@ final class GatewayStalls {
             stalledUs = nowUs;
         }
         tickedUs = nowUs;
+    }
+
+    /** The time until the next tick is no stall. */
+    void rest() {
+        tickedUs = Long.MAX_VALUE;
     }
 
     boolean dropsSamples(long nowUs) {

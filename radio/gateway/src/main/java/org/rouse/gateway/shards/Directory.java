@@ -61,7 +61,8 @@ public final class Directory {
         for (int sent = 0; sent < count; sent++) {
             transport.send(asked.get(Math.floorMod(++turn, asked.size())), MAILBOX, ask.toByteArray());
         }
-        loop.after(current.getCellsCount() == 0 ? FIRST_ASK_EVERY_US : ASK_EVERY_US, this::keepAsking);
+        // On round times of day, like the heartbeats of a session at rest.
+        loop.after(current.getCellsCount() == 0 ? FIRST_ASK_EVERY_US : ASK_EVERY_US - Math.floorMod(loop.wallUs(), ASK_EVERY_US), this::keepAsking);
     }
 
     public void receive(GatewayDirectory directory) {

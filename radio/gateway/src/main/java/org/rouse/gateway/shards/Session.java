@@ -22,6 +22,8 @@ import org.rouse.platform.Transport;
  * any --standby, or 3 s without the leader--> closed, and the cell falls silent for this shard
  * </pre>
  *
+ * <p>While the leader says that there is nothing to do, the session <b>rests</b> from each answer until its next, rarer heartbeat.
+ *
  * <p>Nothing is kept for sending again: a Roster is followed by all that the shard still wants, and devices repeat what
  * the log does not have. Messages of a lower term are ignored, so a deposed leader is never obeyed after its successor.
  */
@@ -44,6 +46,9 @@ public final class Session {
         }
 
         default void tick() {}
+
+        /** No tick will come for seconds, and that is no stall. */
+        default void restsOnStandby() {}
 
         /** Whether the gateway of this name needs its radio for the cell, and cannot use it. */
         default boolean hasLostRadio(String gateway) {
@@ -79,6 +84,9 @@ public final class Session {
 
     private static final long TICK_US = 100_000;
     private static final long HEARTBEAT_US = 200_000;
+    /** The gateways of a cell with several shards are compared by how many they hear, so each must know that. */
+    private static final long LONGEST_SHARED_REST_US = 500_000;
+
     private static final long SEEK_AFTER_US = 500_000;
     private static final long GIVE_UP_AFTER_US = 3_000_000;
     private static final int MAX_ITEMS_A_BATCH = 512;
@@ -109,6 +117,10 @@ public final class Session {
     private long sentUs;
     private boolean serving;
     private boolean ended;
+    private boolean resting;
+    private boolean sharesItsCell;
+    private long wokeUs = Long.MIN_VALUE;
+    private Loop.Timer ticker = () -> {};
 
     public Session(String building, Served cell, Wired wired, Loop loop, Transport transport, HighWaterMarks marks) {
         this.marks = marks;
@@ -131,13 +143,26 @@ public final class Session {
             return;
         }
         if (members.isEmpty()) {
-            loop.after(TICK_US, this::tick);
+            tickAfter(TICK_US);
         }
         members = List.copyOf(newMembers);
         if (leader != null && !members.contains(leader)) {
             leader = null;
         }
         sendTo(members);
+    }
+
+    public void setSharesItsCell(boolean shares) {
+        sharesItsCell = shares;
+    }
+
+    /** Ends a rest. */
+    public void wake() {
+        if (resting) {
+            resting = false;
+            wokeUs = loop.nowUs();
+            tickAfter(TICK_US);
+        }
     }
 
     /** The building has no devices in the cell any more. */
@@ -168,6 +193,7 @@ public final class Session {
             flushingSinceUs = loop.nowUs();
         }
         outgoing.add(item);
+        wake();
         if (!gathering.canWait(item) && !flushing) {
             flushing = true;
             flushingSinceUs = loop.nowUs();
@@ -189,6 +215,7 @@ public final class Session {
             term = message.getTerm();
             leader = null;
             id = 0;
+            wake();
         }
         switch (message.getKindCase()) {
             case ROSTER -> open(from, message.getRoster());
@@ -197,6 +224,29 @@ public final class Session {
             case REDIRECT -> follow(from, message.getRedirect());
             case KIND_NOT_SET -> {}
         }
+        boolean isInTouch = message.hasStandby() || (id != 0 && id == message.getBatch().getSession());
+        if (message.getRestMs() > 0 && isInTouch && outgoing.isEmpty()) {
+            rest(message.getRestMs() * 1_000L);
+        } else {
+            wake();
+        }
+    }
+
+    /** Heartbeats fall on round times of day, so that one wake of a coordinator serves many gateways. */
+    private void rest(long allowedUs) {
+        long everyUs = sharesItsCell ? Math.min(allowedUs, LONGEST_SHARED_REST_US) : allowedUs;
+        resting = true;
+        cell.hears(this, true);
+        if (!serving && !sharesItsCell) {
+            cell.restsOnStandby();
+        }
+        long roundInUs = everyUs - Math.floorMod(loop.wallUs(), everyUs);
+        tickAfter(Math.max(0, Math.min(roundInUs, sentUs + everyUs - loop.nowUs())));
+    }
+
+    private void tickAfter(long delayUs) {
+        ticker.cancel();
+        ticker = loop.after(delayUs, this::tick);
     }
 
     private void open(String from, Roster roster) {
@@ -295,16 +345,19 @@ public final class Session {
         if (ended) {
             return;
         }
-        loop.after(TICK_US, this::tick);
+        boolean hasRested = resting;
+        wake();
+        tickAfter(TICK_US);
         long nowUs = loop.nowUs();
+        long silentUs = nowUs - Math.max(heardUs, wokeUs);
         cell.tick();
-        cell.hears(this, nowUs - heardUs < GIVE_UP_AFTER_US);
-        if (nowUs - heardUs >= GIVE_UP_AFTER_US) {
+        cell.hears(this, silentUs < GIVE_UP_AFTER_US);
+        if (silentUs >= GIVE_UP_AFTER_US) {
             fallSilent();
         }
-        if (leader == null || nowUs - heardUs >= SEEK_AFTER_US) {
+        if (leader == null || silentUs >= SEEK_AFTER_US) {
             sendTo(members);
-        } else if (!outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
+        } else if (hasRested || !outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
             sendTo(List.of(leader));
         }
     }
@@ -324,6 +377,7 @@ public final class Session {
     }
 
     private void sendTo(List<String> nodes) {
+        wake();
         FromGateway.Builder message = FromGateway.newBuilder()
                 .setCell(cell.name())
                 .setBoot(cell.boot())

@@ -47,10 +47,15 @@ final class CellMonitor {
         end();
     }
 
-    void tick() {
-        long silentUs = tenure.lateness().readUpToUs() - heardUs;
-        if (silentUs >= (gateway.isEmpty() ? FIRST_HEARD_WITHIN_US : missedAfterUs) && !isOut()) {
+    void tick(CellRest rest) {
+        long leftUs = (gateway.isEmpty() ? FIRST_HEARD_WITHIN_US : missedAfterUs) - rest.silentUs(heardUs);
+        if (isOut() || rest.isResting()) {
+            return;
+        }
+        if (leftUs <= 0) {
             record(Math.max(1, tenure.wallUs(heardUs)));
+        } else {
+            tenure.ticker().within(leftUs);
         }
     }
 

@@ -33,6 +33,11 @@ final class CellSession {
     /** After this a roster counts as lost, even if its gateway has not said so. */
     private static final long LONGEST_ROSTER_TRIP_US = 3_000_000;
 
+    private static final int RESTS_SINCE_VERSION = 4;
+
+    /** A closed connection hands a cell to its backup at once, and nothing tells of one. */
+    private static final long CLOSING_SEEN_WITHIN_US = 100_000;
+
     private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
 
@@ -46,6 +51,7 @@ final class CellSession {
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
+    private final CellRest rest;
     private final Intake intake;
     private final Map<String, GatewayRation> rations = new HashMap<>();
     final CellMonitor monitor;
@@ -59,6 +65,7 @@ final class CellSession {
     private List<DeviceSpec> wired = List.of();
     private long heardUs;
     private boolean radioLost;
+    private boolean standbyRests;
     private long ownerHeardUs;
     private boolean ownerLostRadio;
     /** Whether the wired equipment is left to the cell's own gateway, so that the backup's word of it does not count. */
@@ -81,6 +88,7 @@ final class CellSession {
         final long boot;
         final int epoch;
         long rosterSentUs = Long.MAX_VALUE;
+        boolean canRest;
         long received;
         long sent;
         long sentUs;
@@ -107,7 +115,8 @@ final class CellSession {
         this.tenure = tenure;
         this.transport = transport;
         this.spec = spec;
-        this.serving = new Serving(tenure, transport);
+        rest = new CellRest(tenure);
+        this.serving = new Serving(tenure, transport, rest);
         monitor = new CellMonitor(tenure, spec.getGateway(), UNSERVED_AFTER_US);
     }
 
@@ -159,7 +168,7 @@ final class CellSession {
     }
 
     boolean isServed() {
-        return main.session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
+        return main.session != null && rest.silentUs(heardUs) < UNSERVED_AFTER_US;
     }
 
     boolean ownGatewayHasItsRoster() {
@@ -177,12 +186,36 @@ final class CellSession {
     }
 
     void tick() {
-        monitor.tick();
+        Session holder = main.session;
+        if (holder == null || rest.silentUs(heardUs) >= Serving.MISSED_AFTER_US || transport.isGone(holder.gateway)) {
+            rest.end();
+        }
+        monitor.tick(rest);
+        watchClosely();
         if (wireIsApart && !canKeepWireApart()) {
             joinWire();
         }
         if (serving.missesHolder(spec)) {
             announce();
+        }
+    }
+
+    /** How long a resting cell needs no look, or zero if it needs a tick now. */
+    long calmForUs() {
+        Session holder = main.session;
+        if (!rest.isResting() || holder == null) {
+            return Long.MAX_VALUE;
+        }
+        long leftUs = Math.max(0, Serving.MISSED_AFTER_US - rest.silentUs(heardUs, tenure.steadyUs()));
+        if (spec.getBackup().isEmpty()) {
+            return leftUs;
+        }
+        return transport.isGone(holder.gateway) ? 0 : Math.min(leftUs, CLOSING_SEEN_WITHIN_US);
+    }
+
+    private void watchClosely() {
+        if (!rest.isResting() && isServed()) {
+            tenure.ticker().within(0);
         }
     }
 
@@ -214,17 +247,23 @@ final class CellSession {
                 joinWire();
             }
             wireIsApart |= !isOwner && ownerLostRadio && canKeepWireApart();
+            standbyRests &= isOwner;
             monitor.heard(gateway, message);
             heardUs = tenure.steadyUs();
             radioLost = message.getRadioLost();
             receive(main, gateway, message, ration, listener);
+            watchClosely();
+            if (standbyRests && serving.isUneasy()) {
+                tell(spec.getBackup(), ToGateway.newBuilder().setRedirect(transport.self()));
+            }
             return;
         }
         Session holder = main.session;
         wireIsApart |= isOwner && holder != null && !holder.gateway.equals(gateway) && canKeepWireApart();
         boolean runsWire = isOwner && wireIsApart;
         if (!runsWire || wire.session == null) {
-            tell(gateway, ToGateway.newBuilder().setStandby(true));
+            standbyRests = !isOwner && isServed() && !serving.isUneasy();
+            tell(gateway, ToGateway.newBuilder().setStandby(true).setRestMs(standbyRests ? CellRest.STANDBY_MS : 0));
         }
         if (runsWire) {
             receive(wire, gateway, message, ration, listener);
@@ -232,7 +271,7 @@ final class CellSession {
     }
 
     private boolean canKeepWireApart() {
-        return !wired.isEmpty() && tenure.lateness().readUpToUs() - ownerHeardUs < UNSERVED_AFTER_US;
+        return !wired.isEmpty() && rest.silentUs(ownerHeardUs) < UNSERVED_AFTER_US;
     }
 
     /** Whoever serves the cell is given the whole of it again. */
@@ -261,9 +300,12 @@ final class CellSession {
                     tenure.loop().wallUs());
             ration.chargeRoster(members.size(), nowUs);
             current = new Session(random.nextLong() | 1, gateway, message.getBoot(), epoch);
+            current.canRest = message.getNewestVersion() >= RESTS_SINCE_VERSION;
+            rest.end();
             open(link, current, members, listener);
         }
         for (GatewayItem item : message.getItemsList()) {
+            rest.note(item);
             DeviceSpec device = devices.get(item.getDevice());
             if (device != null && linkOf(device) != link) {
                 continue;
@@ -286,7 +328,7 @@ final class CellSession {
             current.awaitingClock.forEach(item -> send(link, item));
             current.awaitingClock.clear();
         }
-        if (current == link.sending && link.outbox.isEmpty() && nowUs - current.sentUs > HEARTBEAT_US) {
+        if (current == link.sending && link.outbox.isEmpty() && (rest.isResting() || nowUs - current.sentUs > HEARTBEAT_US)) {
             flush(link, current);
         }
     }
@@ -304,6 +346,7 @@ final class CellSession {
                 tenure.agenda().atEnd(() -> flushIfFor(link, to));
             }
             link.outbox.add(item);
+            rest.note(item);
         }
     }
 
@@ -373,9 +416,12 @@ final class CellSession {
 
     private void flush(Link link, Session to) {
         to.sentUs = tenure.steadyUs();
+        boolean isCalm = to.canRest && to == main.session && to.received > 0 && !wireIsApart && !serving.isUneasy() && monitor.strain() == 0
+                && rest.silentUs(heardUs, to.sentUs) < Serving.MISSED_AFTER_US;
         tell(
                 to.gateway,
                 ToGateway.newBuilder()
+                        .setRestMs(rest.allowMs(isCalm, !spec.getBackup().isEmpty()))
                         .setBatch(ShardBatch.newBuilder()
                                 .setSession(to.id)
                                 .setBatch(++to.sent)

@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import org.rouse.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ public final class Cells {
     public static final String GATEWAY_MAILBOX = "gateway";
 
     private static final Logger LOG = LoggerFactory.getLogger(Cells.class);
+    private static final long UNWATCHED_US = Long.MAX_VALUE / 2;
 
     private final Tenure tenure;
     private final Intake intake;
@@ -37,6 +39,8 @@ public final class Cells {
     private final Set<String> doubted = new HashSet<>();
 
     private final Map<String, CellSession> cells = new LinkedHashMap<>();
+    private Loop.Timer watch = () -> {};
+    private long watchDueUs = UNWATCHED_US;
 
     /** The shard's side of the talk with devices. */
     public interface Listener {
@@ -103,6 +107,8 @@ public final class Cells {
     public void tick() {
         paceReports();
         cells.values().forEach(CellSession::tick);
+        // After the batches of this tick, which may begin a rest.
+        tenure.agenda().soon(() -> tenure.agenda().atEnd(this::watchResting));
         if (!witnesses.devices().isEmpty()) {
             cells.forEach((name, cell) -> {
                 Witnesses.Server server = cell.server();
@@ -117,6 +123,29 @@ public final class Cells {
         CellSession cell = cells.get(message.getCell());
         if (cell != null) {
             cell.receive(gateway, message, listener);
+            watchWithin(cell.calmForUs());
+        }
+    }
+
+    /** Looks at the resting cells alone, which is far less work than a tick. */
+    private void watchResting() {
+        long calmUs = Long.MAX_VALUE;
+        for (CellSession cell : cells.values()) {
+            calmUs = Math.min(calmUs, cell.calmForUs());
+        }
+        watchWithin(calmUs);
+    }
+
+    private void watchWithin(long us) {
+        if (us == 0) {
+            tenure.ticker().within(0);
+        } else if (us < watchDueUs - tenure.steadyUs()) {
+            watchDueUs = tenure.steadyUs() + us;
+            watch.cancel();
+            watch = tenure.loop().after(us, () -> {
+                watchDueUs = UNWATCHED_US;
+                tenure.agenda().runQuietly(this::watchResting);
+            });
         }
     }
 

@@ -26,7 +26,7 @@ final class Serving {
     private static final long BETTER_FOR_US = 1_000_000;
 
     /** Heartbeats are at most 250 ms apart. */
-    private static final long MISSED_AFTER_US = 270_000;
+    static final long MISSED_AFTER_US = 270_000;
     /** How far the answer of the gateway that serves may trail the standby's. */
     private static final long ANSWER_WITHIN_US = 90_000;
     /** By then neither has answered, and the first to return is heard without being called. */
@@ -38,6 +38,7 @@ final class Serving {
 
     private final Tenure tenure;
     private final Transport transport;
+    private final CellRest rest;
     private final long createdUs;
     /** Since when only the gateway on standby has been heard. Unlike plain silence, a pause of ours does not count. */
     private long aloneSinceUs = NEVER;
@@ -61,7 +62,8 @@ final class Serving {
     private boolean calling;
     private long standbyAnsweredUs = NEVER;
 
-    Serving(Tenure tenure, Transport transport) {
+    Serving(Tenure tenure, Transport transport, CellRest rest) {
+        this.rest = rest;
         this.transport = transport;
         this.tenure = tenure;
         this.createdUs = tenure.steadyUs();
@@ -123,7 +125,7 @@ final class Serving {
 
     /** Whether to call both gateways now. */
     boolean missesHolder(CellSpec cell) {
-        long silentUs = tenure.lateness().readUpToUs() - holderHeardUs;
+        long silentUs = rest.silentUs(holderHeardUs);
         boolean misses = keeps(cell)
                 && !cell.getBackup().isEmpty()
                 && !lastHeardHolder.isEmpty()
@@ -131,6 +133,11 @@ final class Serving {
                 && (silentUs >= MISSED_AFTER_US || transport.isGone(lastHeardHolder));
         calling |= misses;
         return misses;
+    }
+
+    /** Whether the standby might do better, and so must be heard. */
+    boolean isUneasy() {
+        return calling || holderHandicap > 0;
     }
 
     /** The epoch to put in a roster. */
@@ -174,7 +181,7 @@ final class Serving {
         }
         standbyHeardUs = nowUs;
         betterSinceUs = handicap < holderHandicap ? Math.min(betterSinceUs, nowUs) : NEVER;
-        return nowUs - Math.max(aloneSinceUs, createdUs + SETTLING_US) >= ALONE_US
+        return rest.silentUs(Math.max(aloneSinceUs, createdUs + SETTLING_US), nowUs) >= ALONE_US
                 || nowUs - BETTER_FOR_US >= betterSinceUs
                 || (isPrimary && handicap <= holderHandicap && nowUs - standbySinceUs >= RETURN_AFTER_US);
     }

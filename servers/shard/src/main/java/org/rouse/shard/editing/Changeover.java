@@ -88,6 +88,7 @@ public final class Changeover {
     }
 
     public void tick() {
+        tenure.ticker().briskIf(wanted != null);
         Wanted next = wanted;
         if (next == null
                 || !canLog(next)

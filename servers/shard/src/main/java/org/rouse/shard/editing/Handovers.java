@@ -52,6 +52,7 @@ public final class Handovers {
     }
 
     public void tick() {
+        tenure.ticker().briskIf(!awaited.isEmpty());
         if (awaited.isEmpty() || tenure.steadyUs() - askedUs < ASK_EVERY_US) {
             return;
         }

@@ -29,6 +29,7 @@ import org.rouse.tuples.Tuple;
  * it was due to at six. A minute that summer time has just left out is as good as now, so there it waits for the firings.
  */
 public final class ClockBag {
+    private static final long JUMP_SEEN_WITHIN_US = 1_000_000;
     private static final long MINUTE_US = 60_000_000;
     private static final int LONGEST_CATCH_UP_MINUTES = 31 * 24 * 60;
     /** Bounds the records that one outage leaves for a rule. */
@@ -58,6 +59,13 @@ public final class ClockBag {
     }
 
     public void tick() {
+        turn();
+        tenure.ticker().briskIf(stoppedUs != null);
+        long leftUs = MINUTE_US - Math.floorMod(tenure.loop().wallUs(), MINUTE_US);
+        tenure.ticker().within(firings.schedules().isEmpty() ? leftUs : Math.min(leftUs, JUMP_SEEN_WITHIN_US));
+    }
+
+    private void turn() {
         long now = Math.floorDiv(tenure.loop().wallUs(), MINUTE_US);
         if ((now == minute && stoppedUs == null) || tenure.state().shelves().bag(Names.CLOCK) == null) {
             return;

@@ -49,6 +49,13 @@ public final class Feeds {
     }
 
     public void tick() {
+        renew();
+        if (!tenure.plan().imported().isEmpty()) {
+            tenure.ticker().within(renewedUs + RENEW_EVERY_US - tenure.steadyUs());
+        }
+    }
+
+    private void renew() {
         if (tenure.steadyUs() - renewedUs < RENEW_EVERY_US) {
             return;
         }

@@ -120,6 +120,7 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
+        tenure.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - tenure.steadyUs());
     }
 
     private void note(Map<String, Service> known, String cell, boolean served) {

@@ -58,6 +58,9 @@ final class Heartbeats {
     private List<DeviceSpec> watched = List.of();
     private long lookedUs = Long.MIN_VALUE / 2;
 
+    /** When some device is next to be asked. */
+    private long nextUs;
+
     Heartbeats(Tenure tenure, Cells cells) {
         this.tenure = tenure;
         this.cells = cells;
@@ -73,8 +76,10 @@ final class Heartbeats {
     void tick() {
         if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
             lookedUs = tenure.steadyUs();
+            nextUs = Long.MAX_VALUE / 2;
             watched.forEach(this::look);
         }
+        tenure.ticker().within(Math.max(nextUs, lookedUs + LOOK_EVERY_US) - tenure.steadyUs());
     }
 
     /** Whether it listens only in its windows, and has been sought in vain through several. */
@@ -96,9 +101,11 @@ final class Heartbeats {
         Watch watch = watches.computeIfAbsent(device.getName(), name -> begin(device, heartbeatUs - leadUs));
         long quietUs = quietUs(device, watch);
         keep(device, tenure.steadyUs() - quietUs);
+        nextUs = Math.min(nextUs, lookedUs + heartbeatUs - leadUs - quietUs);
         boolean inEarnest = quietUs >= heartbeatUs;
         // A rule acts on "silent" without asking again, so that must not outlast its cause.
         boolean isSilent = HealthFacts.shown(tenure.state(), device.getName()) == Fitness.SILENT;
+        nextUs = isSilent ? lookedUs : nextUs;
         if ((isSilent || quietUs >= heartbeatUs - leadUs)
                 && lookedUs >= watch.notBeforeUs
                 && (lookedUs - watch.askedUs >= ASK_AGAIN_US || (inEarnest && !watch.inEarnest))) {

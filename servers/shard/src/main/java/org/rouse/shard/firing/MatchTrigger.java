@@ -71,6 +71,8 @@ final class MatchTrigger extends Trigger {
         Long restingUs = tenure.state().restingSinceUs(id);
         if (isUndated(restingUs)) {
             dateRest();
+        } else if (restingUs != null) {
+            tenure.log().keepTimeUntil(restingUs + rule.rest().toNanos() / 1000);
         }
         stopWaiting();
         Match match = derived.timeline.current();

@@ -123,6 +123,7 @@ public final class Watermarks {
         if (!waiting.isEmpty()) {
             waiting.removeIf(inquiries -> !inquiries.poll());
         }
+        tenure.ticker().briskIf(!waiting.isEmpty());
     }
 
     /** A paused shard has heard a sample that was taken then, and does not log it. */

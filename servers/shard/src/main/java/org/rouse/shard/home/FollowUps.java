@@ -97,6 +97,7 @@ public final class FollowUps {
 
     /** Takes up what earlier leaders left, and tries again after a pause. */
     public void tick() {
+        tenure.ticker().briskIf(!tenure.state().staged().transactions().isEmpty());
         for (TxnId txn : List.copyOf(tenure.state().staged().transactions())) {
             date(txn);
             review(txn);

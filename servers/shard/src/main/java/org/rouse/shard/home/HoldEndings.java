@@ -46,6 +46,11 @@ public final class HoldEndings {
     }
 
     public void tick() {
+        look();
+        tenure.ticker().briskIf(timing || !endings.isEmpty());
+    }
+
+    private void look() {
         long nowUs = tenure.steadyUs();
         if (timing) {
             tenure.log().endSilenceOf(LONGEST_SILENCE_US);
@@ -60,6 +65,9 @@ public final class HoldEndings {
             for (Holding hold : device.holds()) {
                 timing |= !ActuatorHolds.isBrief(hold) && ActuatorHolds.isTimed(hold);
                 long endsUs = ActuatorHolds.endsUs(hold, nowUs);
+                if (ActuatorHolds.isTimed(hold) && endsUs > nowUs) {
+                    tenure.log().keepTimeUntil(nowUs + 4 * LOOK_EVERY_US);
+                }
                 nextLookUs = endsUs > nowUs ? Math.min(nextLookUs, endsUs) : nextLookUs;
                 if (hold.getUndated() && device.hasTaken(hold)) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, nowUs));

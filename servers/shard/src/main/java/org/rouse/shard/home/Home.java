@@ -118,6 +118,7 @@ public final class Home {
     }
 
     public void tick() {
+        tenure.ticker().briskIf(!undecided.isEmpty() || !tenure.state().deliveries().isEmpty());
         for (HomeTransaction transaction : List.copyOf(undecided.values())) {
             Round round = transaction.round();
             if (round != null) {

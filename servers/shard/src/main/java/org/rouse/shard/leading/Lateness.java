@@ -18,7 +18,7 @@ public final class Lateness {
     }
 
     /** A tick joins the loop's queue when it is due, so all that had come by then has been read. */
-    public void tickBegins() {
+    void tickBegins() {
         readUpToUs = Math.min(tickDueUs, steadyUs.getAsLong());
     }
 
@@ -30,8 +30,8 @@ public final class Lateness {
         return readUpToUs;
     }
 
-    /** The leader has ticked, and means to again after this long. */
-    public void ticked(long nextInUs) {
+    /** The leader means to tick after this long. */
+    void expectTick(long nextInUs) {
         note(overdueUs());
         tickDueUs = steadyUs.getAsLong() + nextInUs;
     }

@@ -38,6 +38,8 @@ public final class LeaderTasks {
     private BiConsumer<List<Culprit>, Throwable> onError = (blamed, error) -> {
         throw new IllegalStateException(error);
     };
+    private Runnable onEvent = () -> {};
+    private int timers;
     private int started;
     private int backlogShare = MOST_STARTS_A_TURN;
     private boolean turnOpen;
@@ -53,6 +55,18 @@ public final class LeaderTasks {
 
     /** The way in for every message, timer and commit. It does nothing once the term is over. */
     public void run(Runnable event) {
+        if (!stopped) {
+            onEvent.run();
+        }
+        runQuietly(event);
+    }
+
+    public void onEvent(Runnable listener) {
+        onEvent = listener;
+    }
+
+    /** For a tick or a heartbeat, which is no sign that there is work. */
+    public void runQuietly(Runnable event) {
         tasks.add(event);
         if (running) {
             return;
@@ -88,7 +102,33 @@ public final class LeaderTasks {
     }
 
     public Loop.Timer after(long delayUs, Runnable event) {
-        return loop.after(delayUs, () -> run(event));
+        return new CountedTimer(delayUs, event);
+    }
+
+    /** Whether anything is being timed. */
+    boolean hasTimers() {
+        return timers > 0;
+    }
+
+    private final class CountedTimer implements Loop.Timer {
+        private Loop.@Nullable Timer waiting;
+
+        CountedTimer(long delayUs, Runnable event) {
+            timers++;
+            waiting = loop.after(delayUs, () -> {
+                cancel();
+                run(event);
+            });
+        }
+
+        @Override
+        public void cancel() {
+            if (waiting != null) {
+                waiting.cancel();
+                waiting = null;
+                timers--;
+            }
+        }
     }
 
     public void match(Runnable task) {

@@ -25,6 +25,7 @@ public final class Proposals {
     private static final long BEAT_US = 4_000;
     private static final long LAZY_US = 10 * BEAT_US;
     private static final long LONGEST_SILENCE_US = 1_000_000;
+    private static final long LONGEST_REST_US = 90_000_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
@@ -38,6 +39,7 @@ public final class Proposals {
     private int version;
     private int uncommittedFacts;
     private long proposedUs;
+    private long timedUntilUs = Long.MIN_VALUE;
     private List<StaleVote> justStale = List.of();
 
     private static final class Batch {
@@ -106,11 +108,21 @@ public final class Proposals {
 
     /**
      * Proposes an empty entry if there has been none for a while. A member that has restarted can only go on from the steady
-     * time of the last entry, so timers would lose the whole of a silence if it came to lead.
+     * time of the last entry, so timers would lose the whole of a silence if it came to lead. With nothing being timed, that does no harm.
      */
     public void keepTime() {
         followClusterVersion();
-        endSilenceOf(LONGEST_SILENCE_US);
+        if (tenure.agenda().hasTimers() || tenure.steadyUs() <= timedUntilUs) {
+            endSilenceOf(LONGEST_SILENCE_US);
+            tenure.ticker().within(proposedUs + LONGEST_SILENCE_US - tenure.steadyUs());
+        } else {
+            endSilenceOf(LONGEST_REST_US);
+        }
+    }
+
+    /** Something is being timed that has no timer. */
+    public void keepTimeUntil(long steadyUs) {
+        timedUntilUs = Math.max(timedUntilUs, steadyUs);
     }
 
     /** Proposes an empty entry if there has been none for this long. */

@@ -36,6 +36,7 @@ public final class Tenure {
     private final Suspensions suspensions;
     private final Quarantine quarantine = new Quarantine(this);
     private final Duties duties;
+    private final Ticker ticker;
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -70,6 +71,8 @@ public final class Tenure {
         this.suspensions = new Suspensions(this::steadyUs, loop::wallUs);
         this.trace = new Trace(building, loop);
         this.agenda = new LeaderTasks(loop, this::mayStart);
+        this.ticker = new Ticker(this);
+        agenda.onEvent(ticker::stir);
         this.indexer = new Indexer(state::shelves, () -> heap().mostIndexes(), agenda::after, wakeups::signal);
         this.log = new Proposals(this, proposer, clusterVersion, new ShardState.Listener() {
             @Override
@@ -106,6 +109,10 @@ public final class Tenure {
 
     public Quarantine quarantine() {
         return quarantine;
+    }
+
+    public Ticker ticker() {
+        return ticker;
     }
 
     public Duties duties() {

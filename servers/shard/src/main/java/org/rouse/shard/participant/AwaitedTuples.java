@@ -115,6 +115,7 @@ final class AwaitedTuples {
     }
 
     void tick() {
+        tenure.ticker().briskIf(!byBag.isEmpty());
         dropAll(this::hasLapsed);
     }
 

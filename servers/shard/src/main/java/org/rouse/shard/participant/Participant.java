@@ -306,6 +306,7 @@ public final class Participant {
     }
 
     public void tick() {
+        tenure.ticker().briskIf(!branches.isEmpty());
         sweeps.tick();
         searches.tick();
         awaited.tick();

@@ -68,6 +68,7 @@ final class StilledBags {
     }
 
     void tick() {
+        tenure.ticker().briskIf(!byBag.isEmpty());
         drop(searcher -> tenure.steadyUs() >= searcher.untilUs);
     }
 

@@ -11,7 +11,7 @@ class LatenessTest {
         VirtualClock clock = new VirtualClock(0);
         Lateness lateness = new Lateness(clock::nowUs);
         long dueUs = clock.nowUs() + 50_000;
-        lateness.ticked(50_000);
+        lateness.expectTick(50_000);
         clock.advance(2_000_000);
         lateness.tickBegins();
 

@@ -1,0 +1,79 @@
+package org.rouse.shard.cells;
+
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.shard.leading.Tenure;
+
+/**
+ * How rarely the gateway that serves a cell may send its heartbeats, and so from when its silence counts.
+ *
+ * <pre>
+ * brisk --a second without work, and a batch says so--> resting --work, or a missed heartbeat--> brisk
+ * </pre>
+ */
+final class CellRest {
+    /** A standby is called when it is needed. This only keeps it in touch if that call is lost. */
+    static final int STANDBY_MS = 5_000;
+
+    /** The backup takes over from a silent gateway that much later. */
+    private static final int BACKED_UP_MS = 500;
+
+    private static final int ALONE_MS = 1_000;
+    private static final long BRISK_HEARTBEAT_US = 200_000;
+    private static final long BRISK_FOR_US = 1_000_000;
+
+    private final Tenure tenure;
+    private long workedUs;
+    private long wokeUs = Long.MIN_VALUE;
+    private long allowedUs;
+    private boolean resting;
+
+    CellRest(Tenure tenure) {
+        this.tenure = tenure;
+        workedUs = tenure.steadyUs() - BRISK_FOR_US;
+    }
+
+    boolean isResting() {
+        return resting;
+    }
+
+    void note(GatewayItem item) {
+        if (item.hasSample() || item.hasOffer() || item.hasVote() || item.hasJoin()) {
+            workedUs = tenure.steadyUs();
+        }
+    }
+
+    void note(ShardItem item) {
+        if (!item.getProbe().getRoutine()) {
+            workedUs = tenure.steadyUs();
+        }
+    }
+
+    /** What a batch that is sent now allows. Zero means no rest. */
+    int allowMs(boolean isCalm, boolean hasBackup) {
+        if (!isCalm || tenure.steadyUs() - workedUs < BRISK_FOR_US) {
+            end();
+            return 0;
+        }
+        int restMs = hasBackup ? BACKED_UP_MS : ALONE_MS;
+        resting = true;
+        allowedUs = restMs * 1_000L - BRISK_HEARTBEAT_US;
+        return restMs;
+    }
+
+    void end() {
+        wokeUs = resting ? tenure.steadyUs() : wokeUs;
+        resting = false;
+    }
+
+    /** How long a gateway that was heard at that time had been silent by this one, less what its rest excuses. */
+    long silentUs(long heardUs, long byUs) {
+        long excusedUntilUs = resting ? heardUs + allowedUs : Math.min(wokeUs, heardUs + allowedUs);
+        return byUs - Math.max(heardUs, excusedUntilUs);
+    }
+
+    /** By the messages that the leader has had time to read. */
+    long silentUs(long heardUs) {
+        return silentUs(heardUs, tenure.lateness().readUpToUs());
+    }
+}

@@ -1,0 +1,85 @@
+package org.rouse.shard.leading;
+
+import org.rouse.platform.Loop;
+
+/**
+ * Decides when the leader next goes through its duties. After any event that is soon, and then ever more rarely, so a wait that
+ * began with an event is noticed at most half as long again after it. A duty that needs better asks for it, at each tick anew.
+ */
+public final class Ticker {
+    private static final long BRISK_US = 50_000;
+
+    /** Certificates, disks and the silence of devices change with no event. */
+    private static final long LONGEST_US = 10_000_000;
+
+    /** Rare ticks fall on round times, so that one wake serves many shards. */
+    private static final long ROUND_US = 250_000;
+
+    private final Tenure tenure;
+    private Runnable duties = () -> {};
+    private Loop.Timer timer = () -> {};
+    private long stirredUs;
+    private long dueUs = Long.MIN_VALUE;
+    private boolean ticking;
+
+    Ticker(Tenure tenure) {
+        this.tenure = tenure;
+        stirredUs = tenure.steadyUs();
+    }
+
+    /** The first tick is at once. */
+    public void start(Runnable work) {
+        duties = work;
+        tick();
+    }
+
+    /** Something has happened that may give any duty work. */
+    public void stir() {
+        long nowUs = tenure.steadyUs();
+        stirredUs = nowUs;
+        if (dueUs > nowUs + BRISK_US) {
+            tenure.suspensions().look();
+            tenure.log().latestVersion();
+            within(BRISK_US);
+        }
+    }
+
+    /** Asks for the next tick within this time, or as soon as ticks ever come. */
+    public void within(long us) {
+        long atUs = tenure.steadyUs() + Math.max(BRISK_US, Math.min(LONGEST_US, us));
+        if (atUs < dueUs) {
+            dueUs = atUs;
+            if (!ticking) {
+                arm();
+            }
+        }
+    }
+
+    /** For a duty with work under way, whose time must also outlast a power cut. */
+    public void briskIf(boolean hasWork) {
+        if (hasWork) {
+            within(BRISK_US);
+            tenure.log().keepTimeUntil(tenure.steadyUs() + BRISK_US);
+        }
+    }
+
+    private void tick() {
+        ticking = true;
+        dueUs = Long.MAX_VALUE;
+        tenure.lateness().tickBegins();
+        duties.run();
+        long restUs = Math.min(LONGEST_US, (tenure.steadyUs() - stirredUs) / 2);
+        within(restUs < 2 * ROUND_US ? restUs : restUs - Math.floorMod(tenure.loop().nowUs() + restUs, ROUND_US));
+        dueUs = Math.max(dueUs, tenure.steadyUs() + BRISK_US);
+        ticking = false;
+        arm();
+    }
+
+    private void arm() {
+        long inUs = dueUs - tenure.steadyUs();
+        tenure.lateness().expectTick(inUs);
+        timer.cancel();
+        // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
+        timer = tenure.loop().after(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
+    }
+}
