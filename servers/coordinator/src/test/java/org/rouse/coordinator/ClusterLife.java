@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.coordinator.TestCluster.name;
@@ -153,11 +154,21 @@ final class ClusterLife {
     private void backUpOrRestore() {
         if (random.nextInt(3) > 0) {
             story.add("back up");
-            backup = site.backUp(any(members));
+            backup = backUp(any(members));
             backedUp = List.copyOf(kept);
         } else {
             story.add("restore");
             restore(any(members));
+        }
+    }
+
+    /** Like a client, it asks again if a change of leader has disturbed it. */
+    private List<BackupPiece> backUp(int via) {
+        try {
+            return site.backUp(via);
+        } catch (CompletionException refusal) {
+            assertThat(refusal).hasMessageContaining("disturbed the backup");
+            return site.backUp(via);
         }
     }
 

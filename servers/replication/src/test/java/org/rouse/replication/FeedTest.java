@@ -34,14 +34,15 @@ class FeedTest {
     }
 
     @Test
-    void anEntryCostsTwoMessagesForEachFollowerAndAnIdleGroupTwentyASecond() {
+    void anEntryCostsTwoMessagesForEachFollowerAndAnIdleGroupNone() {
         SimulatedGroup cluster = SimulatedGroup.running(3, 3, Sizes.DEFAULT);
-        long before = cluster.messages;
+        long before = cluster.groupMessages;
         cluster.load(1_000 * MS, 5 * MS, 50);
-        assertThat(cluster.messages - before).isLessThanOrEqualTo(2 * 2 * 200 + 4);
-        before = cluster.messages;
+        assertThat(cluster.groupMessages - before).isLessThanOrEqualTo(2 * 2 * 200 + 4);
+        cluster.run(200 * MS);
+        before = cluster.groupMessages;
         cluster.run(10_000 * MS);
-        assertThat(cluster.messages - before).isLessThanOrEqualTo(2 * 20 * 10 + 4);
+        assertThat(cluster.groupMessages).isEqualTo(before);
     }
 
     @Test

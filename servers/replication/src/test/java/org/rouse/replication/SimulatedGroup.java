@@ -34,6 +34,7 @@ final class SimulatedGroup {
     Consumer<byte[]> tap = message -> {};
     double loss;
     long messages;
+    long groupMessages;
     int largestMessageBytes;
     private final Set<List<String>> cuts = new HashSet<>();
     private final Map<List<String>, Long> lastArrivalUs = new HashMap<>();
@@ -70,6 +71,7 @@ final class SimulatedGroup {
 
     void send(String from, String to, String mailbox, byte[] message) {
         messages++;
+        groupMessages += mailbox.equals(Sentry.MAILBOX) ? 0 : 1;
         tap.accept(message);
         largestMessageBytes = Math.max(largestMessageBytes, message.length);
         List<String> link = List.of(from, to);

@@ -102,6 +102,7 @@ public final class LeaderHealth {
     private List<Alarm> conditions() {
         ShardStatus.Builder status = ShardStatus.newBuilder();
         cells.describeVersions(status);
+        radioAlarms.tick();
         long nowUs = tenure.steadyUs();
         String halted = tenure.halted();
         if (halted != null) {

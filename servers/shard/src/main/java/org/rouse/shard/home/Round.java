@@ -162,7 +162,7 @@ final class Round {
             if (!transaction.regainsHeadStart()) {
                 gatherVotes();
             }
-        } else if (!transaction.isFirstInLine() || awaitsFeed() || awaitsEarlierBranches()) {
+        } else if (!transaction.isFirstInLine() || awaitsFeed() || awaitsEarlierBranches() || awaitsTimingOfTheLog()) {
             return;
         } else if (askAgainForOldVotes()) {
             return;
@@ -400,6 +400,16 @@ final class Round {
     private long leftByTheLogUs() {
         return VotingTime.OLDEST_VOTE_US
                 - tenure.log().commitUs().orElse(takes == null ? 0 : VotingTime.OLDEST_VOTE_US);
+    }
+
+    /** The log may have become slow while the shard was at rest. */
+    private boolean awaitsTimingOfTheLog() {
+        if (tenure.log().wasTimedLately() || shares.all().stream().noneMatch(share -> share.progress.getSenses())) {
+            return false;
+        }
+        tenure.log().afterBarrier(() -> tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, this::proceed)));
+        tenure.log().hurry();
+        return true;
     }
 
     /** No sensor could vouch for the room at the time of the commit, so none is woken or kept locked for it. */

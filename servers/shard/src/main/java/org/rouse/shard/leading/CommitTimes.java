@@ -2,7 +2,7 @@ package org.rouse.shard.leading;
 
 /** How long this leader's entries have lately taken to commit, and so how long the next one will. */
 final class CommitTimes {
-    /** Each time is remembered for one to two of these. An idle leader still commits an entry each second. */
+    /** Each time is remembered for one to two of these. */
     private static final long SPAN_US = 2_000_000;
 
     /** A stall that has ended counts for no more, or each would stop the rules on sensors for seconds after it. */
@@ -20,15 +20,21 @@ final class CommitTimes {
     private Span present = EMPTY;
     private long presentSinceUs;
     private long latestUs;
+    private long notedUs;
 
     void note(long nowUs, long tookUs) {
         if (!areKnown() || nowUs - presentSinceUs >= SPAN_US) {
-            earlier = present;
+            earlier = nowUs - notedUs > 2 * SPAN_US + tookUs ? EMPTY : present;
             present = EMPTY;
             presentSinceUs = nowUs;
         }
         present = present.and(new Span(tookUs, tookUs));
         latestUs = tookUs;
+        notedUs = nowUs;
+    }
+
+    boolean areFresh(long nowUs) {
+        return areKnown() && nowUs - notedUs < SPAN_US;
     }
 
     boolean areKnown() {

@@ -146,6 +146,11 @@ public final class Proposals {
                 : OptionalLong.empty();
     }
 
+    /** False if {@link #commitUs} goes by a time from before a rest. */
+    public boolean wasTimedLately() {
+        return times.areFresh(tenure.steadyUs());
+    }
+
     /** Runs the task, in the order given, once every fact recorded so far is committed. */
     public void afterCommit(Runnable task) {
         if (open.periodUs != NEVER) {
