@@ -16,15 +16,15 @@ class KeptPointTest {
                 .actuators("a/fan", "a/damper")
                 .request(6_000, "purge", Priority.NORMAL, "put a/fan (\"v\", 1)\nthen\nput a/damper (\"v\", 1)")
                 .request(25_000, "shut", 20_000, "put a/damper (\"v\", 2)")
-                .fault("at: 6600ms, do: kill, target: device a/fan, for: 50s")
+                .fault("at: 6400ms, do: kill, target: device a/fan, for: 50s")
                 .fault("at: 5s, do: slow-disk, target: coordinator 2, for: 3s")
                 .fault("at: 5s, do: slow-disk, target: coordinator 3, for: 3s");
     }
 
     @Test
     void aCommitThatWaitedForAMajorityKeepsItsPointForTheWholeTime() {
-        Played played = stage.fault("at: 6600ms, do: pause, target: coordinator 2, for: 8s")
-                .fault("at: 6600ms, do: pause, target: coordinator 3, for: 8s")
+        Played played = stage.fault("at: 6400ms, do: pause, target: coordinator 2, for: 8s")
+                .fault("at: 6400ms, do: pause, target: coordinator 3, for: 8s")
                 .play(70);
 
         assertThat(played.result("purge").decidedUs()).isGreaterThan(14_000_000);
