@@ -32,6 +32,8 @@ An earlier version of this entry ruled dating out, because "the error is a messa
 
 **Cost.** Three numbers on each batch between shards, and one in the log for a share of another building's commit. No commit waits.
 
+**The third fix.** A share whose first word was lost asked its home, and that answer alone left out the other shares' writes. A token that had moved then seemed to have been nowhere for a while. The fault search found it.
+
 **What is left.** The date of a decision travels only with its first word. If that is lost, the share counts from when its building hears. A leader of 0.3.0 tells no time.
 
 **Tests.** `HalfShownTest`, `PeerClockTest`.

@@ -54,6 +54,26 @@ class HalfShownTest {
     }
 
     @Test
+    void aShareWhoseOutcomeHadToBeAskedForStillComesWithTheOtherHalf() {
+        TestCampus campus = started(EITHER);
+        commit(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
+        campus.dropsFeeds = true;
+        int before = campus.decisions.size();
+        campus.submit("get b/store (\"t\"); put a/tokens (\"t\")");
+        while (campus.decisions.size() == before) {
+            campus.clock.advance(100);
+        }
+        campus.deaf.add("a");
+        campus.pass(100);
+        campus.deaf.clear();
+        campus.pass(3_000);
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED);
+    }
+
+    @Test
     void aHalfThatDoesNotComeKeepsNoNewMatchFromFiring() {
         TestCampus campus = started(EITHER);
         commit(campus, "get a/tokens (\"t\")");

@@ -75,10 +75,20 @@ class SlowCommitTest {
     }
 
     @Test
-    void whileNoVoteCouldLastThroughTheLogNoSensorIsWokenAndTheClientIsToldWhy() {
+    void aLogThatHasBecomeSlowAtRestIsFoundOutBeforeAVoteCounts() {
         gateway.sample("a/co2", 11);
-        campus.pass(100);
+        campus.pass(5_000);
         campus.log("a").commitUs = 1_700_000;
+        List<ShardReply> reading = campus.submit(AIRING);
+        campus.pass(8_000);
+
+        assertThat(decision(reading).getDetail()).contains("the log of a is too slow");
+    }
+
+    @Test
+    void whileNoVoteCouldLastThroughTheLogNoSensorIsWokenAndTheClientIsToldWhy() {
+        campus.log("a").commitUs = 1_700_000;
+        gateway.sample("a/co2", 11);
         campus.pass(4_000);
         List<ShardReply> reading = campus.submit(AIRING);
         List<ShardReply> command = campus.submit("put a/lamp (\"v\", 1)");

@@ -156,12 +156,15 @@ public final class Deliveries {
                 return;
             }
         }
-        boolean commit = hasCommitted(building, inquiry);
+        Conclusion.Builder answer = inquiry.toBuilder();
+        of(inquiry.getTxn()).stream()
+                .filter(delivery -> delivery.getBuilding().equals(building) && delivery.getToken() == inquiry.getToken())
+                .forEach(delivery -> answer.setCommit(true).addAllSpreads(delivery.getSpreadsList()));
         tenure.log()
                 .afterBarrier(() -> peers.send(
                         building,
                         PeerMessage.newBuilder()
-                                .setConclusion(inquiry.toBuilder().setCommit(commit))));
+                                .setConclusion(answer)));
     }
 
     /** False again once that shard has applied all of it. */
