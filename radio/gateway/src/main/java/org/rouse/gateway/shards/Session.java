@@ -88,6 +88,8 @@ public final class Session {
     private static final long LONGEST_SHARED_REST_US = 500_000;
 
     private static final long SEEK_AFTER_US = 500_000;
+    private static final int SILENCE_TO_PAUSE = 10;
+    private static final long LONGEST_SEEKING_PAUSE_US = 350_000;
     private static final long GIVE_UP_AFTER_US = 3_000_000;
     private static final int MAX_ITEMS_A_BATCH = 512;
     private static final long LONGEST_GATHERING_US = 1_000;
@@ -356,7 +358,10 @@ public final class Session {
             fallSilent();
         }
         if (leader == null || silentUs >= SEEK_AFTER_US) {
-            sendTo(members);
+            // A leader that is only behind is put further behind by each asking, and a new one calls by itself.
+            if (!outgoing.isEmpty() || nowUs - sentUs >= Math.min(silentUs / SILENCE_TO_PAUSE, LONGEST_SEEKING_PAUSE_US)) {
+                sendTo(members);
+            }
         } else if (hasRested || !outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
             sendTo(List.of(leader));
         }
