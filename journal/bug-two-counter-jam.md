@@ -47,3 +47,6 @@ The last of these left one firing stuck at the head of the counter's queue for s
 
 **Still open.** At 50 ms the two homes' convoys take 200 and 300 ms in turn, and a door has one firing in each turn, which is about as fast as its badges come. Some attempts run out of time.
 Even the last variant took over a second for half its firings. `BatteryRationTest.doorsThatCountInTwoBuildingsKeepUpAtARoundTripOfATenthOfASecond` is the expected failure.
+
+**At 50 ms too.** One test held that the first jam is over by 5 s at that round trip. It passed by its seed: of ten seeds of the radio, five had late firings that began after 5 s, and one at 9.8 s.
+That was the same before and after buildings came to rest. The limit is now a second expected failure, over many seeds, and a test that passes holds the rest of the run from 12 s.

@@ -1,8 +1,8 @@
 package org.rouse.coordinator;
 
-import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.peers.NodeHeartbeats;
@@ -129,7 +129,10 @@ final class Steering {
                 && !service.needsProbes()
                 && placement.getHoldersCount() == placement.getWantedCount()
                 && Set.copyOf(member.members()).equals(Set.copyOf(placement.getWantedList()));
-        go(!isSettled ? Pace.STEERING : load > 0 || group.appliedBytes() > countedBytes ? Pace.COUNTING_LOAD : Pace.RESTING);
+        go(
+                !isSettled
+                        ? Pace.STEERING
+                        : load > 0 || group.appliedBytes() > countedBytes ? Pace.COUNTING_LOAD : Pace.RESTING);
     }
 
     /** The placement, the followers or a node's fitness has changed. */

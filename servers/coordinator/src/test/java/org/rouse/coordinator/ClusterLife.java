@@ -1,6 +1,5 @@
 package org.rouse.coordinator;
 
-import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.coordinator.TestCluster.name;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BackupPiece;

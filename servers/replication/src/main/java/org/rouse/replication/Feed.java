@@ -1,6 +1,5 @@
 package org.rouse.replication;
 
-import org.rouse.replication.proto.Rest;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
@@ -10,6 +9,7 @@ import org.rouse.replication.proto.Gap;
 import org.rouse.replication.proto.PiecesHeld;
 import org.rouse.replication.proto.Position;
 import org.rouse.replication.proto.Progress;
+import org.rouse.replication.proto.Rest;
 import org.rouse.replication.proto.SnapshotPiece;
 import org.rouse.replication.store.Snapshot;
 
@@ -174,7 +174,8 @@ final class Feed {
         if (seat.nowUs() - sentUs >= HEARTBEAT_US) {
             Append.Builder heartbeat = append();
             if (mayRest && token != 0 && isReady() && durableIndex == raft.lastIndex()) {
-                heartbeat.setRest(Rest.newBuilder().setOffer(offer).setToken(seat.sentry().ownToken()));
+                heartbeat.setRest(
+                        Rest.newBuilder().setOffer(offer).setToken(seat.sentry().ownToken()));
             }
             sendAppend(heartbeat);
             if (snapshot != null) {

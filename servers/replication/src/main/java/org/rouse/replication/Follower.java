@@ -1,18 +1,18 @@
 package org.rouse.replication;
 
-import org.jspecify.annotations.Nullable;
-import org.rouse.replication.proto.Rest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Gap;
 import org.rouse.replication.proto.Piece;
 import org.rouse.replication.proto.PiecesHeld;
 import org.rouse.replication.proto.Progress;
+import org.rouse.replication.proto.Rest;
 import org.rouse.replication.proto.SnapshotPiece;
 import org.rouse.replication.store.GroupStore;
 import org.rouse.replication.store.Snapshot;

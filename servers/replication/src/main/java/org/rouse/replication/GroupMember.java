@@ -1,9 +1,9 @@
 package org.rouse.replication;
 
-import org.rouse.platform.Loop;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Loop;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Standing;
 import org.rouse.replication.store.GroupStore;
@@ -50,7 +50,7 @@ final class GroupMember implements Member {
     private boolean stalled;
     private boolean resting;
     private Loop.Timer ticker = () -> {};
-    private final Runnable alert = () -> later(this::tick);
+    private final Runnable alert;
     private List<String> watched = List.of();
     private MemberStatus ticked;
     private long complainAtUs;
@@ -60,6 +60,7 @@ final class GroupMember implements Member {
         this.machine = machine;
         this.halt = halt;
         this.onStop = onStop;
+        alert = () -> later(this::tick);
         inbox = new Inbox(seat.group());
         standIn = new StandIn(seat);
         store = new GroupStore(seat.group(), log, this::later, seat::nowUs);
@@ -288,7 +289,8 @@ final class GroupMember implements Member {
             watched = others;
             seat.sentry().watch(alert, seat.loop(), others);
         }
-        if (roles.serving() != null && !(status.ready().equals(ticked.ready()) && status.members().equals(ticked.members()))) {
+        if (roles.serving() != null
+                && !(status.ready().equals(ticked.ready()) && status.members().equals(ticked.members()))) {
             machine.followersChanged();
         }
         ticked = status;

@@ -33,7 +33,8 @@ final class RaftTimeouts {
         return SILENCE_US
                 + (leader == null
                         ? ballotUs() + links().jitterUs()
-                        : seat.transport().delays(leader).jitterUs() + 2 * seat.sentry().lagUs(leader));
+                        : seat.transport().delays(leader).jitterUs()
+                                + 2 * seat.sentry().lagUs(leader));
     }
 
     /** From the last word of its leader until it helps another to stand. */

@@ -40,7 +40,11 @@ public final class ReplicaNode {
         this.sizes = sizes;
         halt = new Halt(fatal);
         log = new NodeLog(disk, halt, sizes.segmentBytes());
-        sentry = new Sentry(aides.standIn(), transport, this.random.nextLong() ^ aides.standIn().wallUs(), halt::isHalted);
+        sentry = new Sentry(
+                aides.standIn(),
+                transport,
+                this.random.nextLong() ^ aides.standIn().wallUs(),
+                halt::isHalted);
     }
 
     public List<String> groupsOnDisk() {

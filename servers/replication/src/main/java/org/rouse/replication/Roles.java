@@ -1,8 +1,8 @@
 package org.rouse.replication;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Members;
@@ -171,7 +171,10 @@ final class Roles {
 
     /** The other nodes that this member depends on. */
     List<String> others() {
-        return Stream.of(raft.voters().stream(), raft.members().getLearnersList().stream(), Stream.ofNullable(raft.leader()))
+        return Stream.of(
+                        raft.voters().stream(),
+                        raft.members().getLearnersList().stream(),
+                        Stream.ofNullable(raft.leader()))
                 .flatMap(nodes -> nodes)
                 .filter(node -> !node.equals(seat.self()))
                 .distinct()

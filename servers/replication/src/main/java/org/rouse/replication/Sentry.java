@@ -165,13 +165,19 @@ final class Sentry {
         if (lags.probe(nowUs, listeningSinceUs)) {
             renewToken();
         }
-        byte[] beat = NodeBeat.newBuilder().setToken(token).setLagUs(lags.lagUs()).build().toByteArray();
+        byte[] beat = NodeBeat.newBuilder()
+                .setToken(token)
+                .setLagUs(lags.lagUs())
+                .build()
+                .toByteArray();
         peers.keySet().forEach(node -> transport.send(node, MAILBOX, beat));
     }
 
     private void judge(String node, Peer peer) {
         boolean lost = transport.isGone(node) || transport.isSilent(node);
-        boolean beats = !lost && loop.nowUs() - heardUs(node) < SILENCE_US + transport.delays(node).jitterUs();
+        boolean beats = !lost
+                && loop.nowUs() - heardUs(node)
+                        < SILENCE_US + transport.delays(node).jitterUs();
         long theirs = beats ? peer.last.getToken() : 0;
         peer.lagUs = beats ? Math.max(0, Math.min(LoopLags.LONGEST_US, peer.last.getLagUs())) : 0;
         if (theirs != peer.token || lost != peer.lost) {

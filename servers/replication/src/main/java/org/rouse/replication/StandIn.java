@@ -2,7 +2,6 @@ package org.rouse.replication;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rouse.platform.Loop;
 import org.rouse.replication.proto.Envelope;
 
 /**

@@ -272,7 +272,8 @@ public final class Shard implements Replica.Machine {
     /** Old entries cannot tell a member what time it is, and a shard at rest makes no new ones. */
     @Override
     public void followersChanged() {
-        runner.tell(leader -> leader.tenure().agenda().run(() -> leader.tenure().log().afterBarrier(() -> {})));
+        runner.tell(leader ->
+                leader.tenure().agenda().run(() -> leader.tenure().log().afterBarrier(() -> {})));
     }
 
     @Override

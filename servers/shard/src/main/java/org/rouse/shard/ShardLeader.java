@@ -234,7 +234,8 @@ final class ShardLeader {
     }
 
     void fromGateway(String gateway, FromGateway message) {
-        Runnable hearing = () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message));
+        Runnable hearing =
+                () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message));
         if (message.getItemsCount() == 0) {
             tenure.agenda().runQuietly(hearing);
         } else {

@@ -62,7 +62,11 @@ public final class Directory {
             transport.send(asked.get(Math.floorMod(++turn, asked.size())), MAILBOX, ask.toByteArray());
         }
         // On round times of day, like the heartbeats of a session at rest.
-        loop.after(current.getCellsCount() == 0 ? FIRST_ASK_EVERY_US : ASK_EVERY_US - Math.floorMod(loop.wallUs(), ASK_EVERY_US), this::keepAsking);
+        loop.after(
+                current.getCellsCount() == 0
+                        ? FIRST_ASK_EVERY_US
+                        : ASK_EVERY_US - Math.floorMod(loop.wallUs(), ASK_EVERY_US),
+                this::keepAsking);
     }
 
     public void receive(GatewayDirectory directory) {

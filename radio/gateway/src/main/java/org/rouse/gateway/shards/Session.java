@@ -226,7 +226,8 @@ public final class Session {
             case REDIRECT -> follow(from, message.getRedirect());
             case KIND_NOT_SET -> {}
         }
-        boolean isInTouch = message.hasStandby() || (id != 0 && id == message.getBatch().getSession());
+        boolean isInTouch =
+                message.hasStandby() || (id != 0 && id == message.getBatch().getSession());
         if (message.getRestMs() > 0 && isInTouch && outgoing.isEmpty()) {
             rest(message.getRestMs() * 1_000L);
         } else {
@@ -359,7 +360,8 @@ public final class Session {
         }
         if (leader == null || silentUs >= SEEK_AFTER_US) {
             // A leader that is only behind is put further behind by each asking, and a new one calls by itself.
-            if (!outgoing.isEmpty() || nowUs - sentUs >= Math.min(silentUs / SILENCE_TO_PAUSE, LONGEST_SEEKING_PAUSE_US)) {
+            if (!outgoing.isEmpty()
+                    || nowUs - sentUs >= Math.min(silentUs / SILENCE_TO_PAUSE, LONGEST_SEEKING_PAUSE_US)) {
                 sendTo(members);
             }
         } else if (hasRested || !outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {

@@ -328,7 +328,9 @@ final class CellSession {
             current.awaitingClock.forEach(item -> send(link, item));
             current.awaitingClock.clear();
         }
-        if (current == link.sending && link.outbox.isEmpty() && (rest.isResting() || nowUs - current.sentUs > HEARTBEAT_US)) {
+        if (current == link.sending
+                && link.outbox.isEmpty()
+                && (rest.isResting() || nowUs - current.sentUs > HEARTBEAT_US)) {
             flush(link, current);
         }
     }
@@ -416,7 +418,12 @@ final class CellSession {
 
     private void flush(Link link, Session to) {
         to.sentUs = tenure.steadyUs();
-        boolean isCalm = to.canRest && to == main.session && to.received > 0 && !wireIsApart && !serving.isUneasy() && monitor.strain() == 0
+        boolean isCalm = to.canRest
+                && to == main.session
+                && to.received > 0
+                && !wireIsApart
+                && !serving.isUneasy()
+                && monitor.strain() == 0
                 && rest.silentUs(heardUs, to.sentUs) < Serving.MISSED_AFTER_US;
         tell(
                 to.gateway,

@@ -1,6 +1,5 @@
 package org.rouse.shard.cells;
 
-import org.rouse.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 import org.slf4j.Logger;

@@ -158,13 +158,12 @@ public final class Deliveries {
         }
         Conclusion.Builder answer = inquiry.toBuilder();
         of(inquiry.getTxn()).stream()
-                .filter(delivery -> delivery.getBuilding().equals(building) && delivery.getToken() == inquiry.getToken())
+                .filter(delivery ->
+                        delivery.getBuilding().equals(building) && delivery.getToken() == inquiry.getToken())
                 .forEach(delivery -> answer.setCommit(true).addAllSpreads(delivery.getSpreadsList()));
         tenure.log()
-                .afterBarrier(() -> peers.send(
-                        building,
-                        PeerMessage.newBuilder()
-                                .setConclusion(answer)));
+                .afterBarrier(
+                        () -> peers.send(building, PeerMessage.newBuilder().setConclusion(answer)));
     }
 
     /** False again once that shard has applied all of it. */

@@ -118,7 +118,10 @@ public final class Home {
     }
 
     public void tick() {
-        tenure.ticker().briskIf(!undecided.isEmpty() || !tenure.state().deliveries().isEmpty());
+        tenure.ticker()
+                .briskIf(!undecided.isEmpty()
+                        || !tenure.state().deliveries().isEmpty()
+                        || !tenure.state().parcels().isEmpty());
         for (HomeTransaction transaction : List.copyOf(undecided.values())) {
             Round round = transaction.round();
             if (round != null) {

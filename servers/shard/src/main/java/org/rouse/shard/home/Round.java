@@ -407,7 +407,8 @@ final class Round {
         if (tenure.log().wasTimedLately() || shares.all().stream().noneMatch(share -> share.progress.getSenses())) {
             return false;
         }
-        tenure.log().afterBarrier(() -> tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, this::proceed)));
+        tenure.log()
+                .afterBarrier(() -> tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, this::proceed)));
         tenure.log().hurry();
         return true;
     }

@@ -69,7 +69,10 @@ public final class Ticker {
         tenure.lateness().tickBegins();
         duties.run();
         long restUs = Math.min(LONGEST_US, (tenure.steadyUs() - stirredUs) / 2);
-        within(restUs < 2 * ROUND_US ? restUs : restUs - Math.floorMod(tenure.loop().nowUs() + restUs, ROUND_US));
+        within(
+                restUs < 2 * ROUND_US
+                        ? restUs
+                        : restUs - Math.floorMod(tenure.loop().nowUs() + restUs, ROUND_US));
         dueUs = Math.max(dueUs, tenure.steadyUs() + BRISK_US);
         ticking = false;
         arm();
@@ -80,6 +83,7 @@ public final class Ticker {
         tenure.lateness().expectTick(inUs);
         timer.cancel();
         // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
-        timer = tenure.loop().after(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
+        timer = tenure.loop()
+                .after(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
     }
 }

@@ -70,8 +70,8 @@ public final class Mender implements Cells.Listener {
     public void tick() {
         tenure.ticker().briskIf(comparison != null);
         if (!toJoin.isEmpty() && pause == null) {
- tenure.ticker().within(soughtUs + SEEK_EVERY_US - tenure.steadyUs());
-}
+            tenure.ticker().within(soughtUs + SEEK_EVERY_US - tenure.steadyUs());
+        }
         pages.tick();
         if (comparison != null) {
             comparison.tick();

@@ -215,7 +215,8 @@ public final class Devices implements Cells.Listener {
 
     /** Removes the events whose time is up. */
     public void tick() {
-        tenure.ticker().briskIf(!withEvents.isEmpty() || !tenure.state().pending().isEmpty());
+        tenure.ticker()
+                .briskIf(!withEvents.isEmpty() || !tenure.state().pending().isEmpty());
         long nowUs = tenure.steadyUs();
         List<String> due = new ArrayList<>();
         withEvents.forEach((name, firstUs) -> {
