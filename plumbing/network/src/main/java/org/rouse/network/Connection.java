@@ -7,9 +7,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -30,6 +27,7 @@ final class Connection extends ByteToMessageDecoder {
     private final long serial;
     private @Nullable RemoteNode peer;
     private int largestBytes;
+    private long heardNs;
 
     Connection(TlsTransport transport, long serial, Owner owner) {
         this.transport = transport;
@@ -45,14 +43,6 @@ final class Connection extends ByteToMessageDecoder {
             } else {
                 exceptionCaught(context, handshake.cause());
             }
-        } else if (event instanceof IdleStateEvent idle) {
-            if (idle.state() == IdleState.READER_IDLE) {
-                exceptionCaught(context, new IOException("silent for " + SILENCE_MS + " ms"));
-            } else if (context.channel().isWritable()) {
-                ByteBuf signOfLife = context.alloc().ioBuffer();
-                StreamFrames.write(signOfLife, "", new byte[0]);
-                var unused = context.writeAndFlush(signOfLife);
-            }
         } else {
             super.userEventTriggered(context, event);
         }
@@ -60,6 +50,7 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        heardNs = System.nanoTime();
         RemoteNode from = peer;
         if (from == null || Doorlist.isShownOut(context.channel())) {
             in.skipBytes(in.readableBytes());
@@ -87,8 +78,30 @@ final class Connection extends ByteToMessageDecoder {
 
         transport.doorlist().admit(identity.name(), certificate, context.channel());
         largestBytes = identity.kind().largestMessageBytes;
-        context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, SIGN_OF_LIFE_MS, 0, TimeUnit.MILLISECONDS));
+        heardNs = System.nanoTime();
+        keepAlive(context);
         peer = owner.admit(identity, context.channel());
+    }
+
+    /** On the date's round seconds, so that one wake at each end serves all of a node's connections. */
+    private void keepAlive(ChannelHandlerContext context) {
+        Runnable look = () -> {
+            if (!context.channel().isActive()) {
+                return;
+            }
+            if (System.nanoTime() - heardNs > TimeUnit.MILLISECONDS.toNanos(SILENCE_MS)) {
+                exceptionCaught(context, new IOException("silent for " + SILENCE_MS + " ms"));
+                return;
+            }
+            if (context.channel().isWritable()) {
+                ByteBuf signOfLife = context.alloc().ioBuffer();
+                StreamFrames.write(signOfLife, "", new byte[0]);
+                var unused = context.writeAndFlush(signOfLife);
+            }
+            keepAlive(context);
+        };
+        long delayMs = SIGN_OF_LIFE_MS - Math.floorMod(System.currentTimeMillis(), SIGN_OF_LIFE_MS);
+        var unused = context.executor().schedule(look, delayMs, TimeUnit.MILLISECONDS);
     }
 
     /** Whoever dialled or accepted. */

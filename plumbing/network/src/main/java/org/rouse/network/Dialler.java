@@ -25,14 +25,18 @@ final class Dialler {
 
     private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** In a large cluster most pairs of coordinators have nothing to say, and keep no connection. */
+    private static final long UNUSED_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final Bootstrap bootstrap;
     private final EventLoopGroup thread;
     private final InetSocketAddress address;
     private final SendQueue outbox;
-    private final boolean keptOpen;
+    private final boolean ofACoordinator;
     private final AtomicBoolean busy = new AtomicBoolean();
     private volatile boolean closed;
     private volatile boolean refused;
+    private volatile long usedNs;
     private @Nullable Channel channel;
     private long pauseMs = FIRST_PAUSE_MS;
 
@@ -41,7 +45,7 @@ final class Dialler {
         this.address = address;
         thread = bootstrap.config().group();
         outbox = transport.outboxTo(Identity.Kind.COORDINATOR);
-        keptOpen = transport.kind() == Identity.Kind.COORDINATOR;
+        ofACoordinator = transport.kind() == Identity.Kind.COORDINATOR;
         bootstrap.handler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel dialled) {
@@ -61,19 +65,13 @@ final class Dialler {
         return address;
     }
 
-    /** Coordinators connect before they need to, so that an election waits for no handshake. */
-    void start() {
-        if (keptOpen) {
-            wake();
-        }
-    }
-
     /** Whether the machine answered the last try, and said that nothing listens. */
     boolean isRefused() {
         return refused;
     }
 
     void send(String mailbox, byte[] message) {
+        usedNs = System.nanoTime();
         outbox.add(mailbox, message);
         wake();
     }
@@ -110,6 +108,21 @@ final class Dialler {
                 done.cause() instanceof ConnectException && !(done.cause() instanceof ConnectTimeoutException));
         channel = connecting.channel();
         var unused = channel.closeFuture().addListener(ended -> pause(System.nanoTime() - dialledNs));
+        if (ofACoordinator) {
+            var unusedAsWell = connecting.addListener(done -> closeOnceUnused(connecting.channel()));
+        }
+    }
+
+    private void closeOnceUnused(Channel open) {
+        if (!isInUse()) {
+            var unused = open.close();
+        } else if (open.isActive()) {
+            var unused = thread.schedule(() -> closeOnceUnused(open), UNUSED_NS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private boolean isInUse() {
+        return System.nanoTime() - usedNs < UNUSED_NS;
     }
 
     private void pause(long lastedNs) {
@@ -124,8 +137,10 @@ final class Dialler {
 
     private void resume() {
         busy.set(false);
-        if (keptOpen || !outbox.isEmpty()) {
+        if ((ofACoordinator && isInUse()) || !outbox.isEmpty()) {
             wake();
+        } else if (ofACoordinator) {
+            refused = false;
         } else if (!closed && !thread.isShuttingDown()) {
             long spreadMs = ThreadLocalRandom.current().nextLong(IDLE_PAUSE_MS / 2, IDLE_PAUSE_MS);
             var unused = thread.schedule(this::wake, spreadMs, TimeUnit.MILLISECONDS);

@@ -91,11 +91,7 @@ final class RemoteNode {
             }
             earlier.close();
         }
-        Dialler next = address == null ? null : new Dialler(transport, network.dialler(), this, address);
-        dialler = next;
-        if (next != null) {
-            next.start();
-        }
+        dialler = address == null ? null : new Dialler(transport, network.dialler(), this, address);
     }
 
     private static long nowUs() {

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that wait for one connection. Any thread adds; the socket's thread writes all that has gathered as one
+ * The messages that wait for one connection. Any thread adds; the sockets' next turn writes all that has gathered as one
  * buffer, so a busy link makes few TLS records and system calls while a quiet one waits for nothing.
  */
 final class SendQueue {
@@ -20,13 +20,10 @@ final class SendQueue {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean writeAsked = new AtomicBoolean();
     private final long limitBytes;
-    private final boolean prompt;
     private final LongAdder dropped;
     private volatile @Nullable Channel channel;
 
-    /** Unless it is {@code prompt}, what a loop sends may wait for the few tasks that the loop has at hand. */
-    SendQueue(long limitBytes, boolean prompt, LongAdder dropped) {
-        this.prompt = prompt;
+    SendQueue(long limitBytes, LongAdder dropped) {
         this.limitBytes = limitBytes;
         this.dropped = dropped;
     }
@@ -63,11 +60,7 @@ final class SendQueue {
     private void askToWrite() {
         Channel open = channel;
         if (open != null && !open.eventLoop().isShuttingDown() && writeAsked.compareAndSet(false, true)) {
-            if (prompt) {
-                open.eventLoop().execute(this::write);
-            } else {
-                LoopThread.executeSoon(open.eventLoop(), this::write);
-            }
+            open.eventLoop().execute(this::write);
         }
     }
 

@@ -6,12 +6,14 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
@@ -30,6 +32,11 @@ enum SocketKind {
         }
 
         @Override
+        ChannelFactory<Channel> datagrams() {
+            return EpollDatagramChannel::new;
+        }
+
+        @Override
         ChannelFactory<SocketChannel> dialled() {
             return () -> impatient(new EpollSocketChannel());
         }
@@ -45,6 +52,11 @@ enum SocketKind {
         @Override
         IoHandlerFactory handlers() {
             return NioIoHandler.newFactory();
+        }
+
+        @Override
+        ChannelFactory<Channel> datagrams() {
+            return NioDatagramChannel::new;
         }
 
         @Override
@@ -74,6 +86,8 @@ enum SocketKind {
     }
 
     abstract IoHandlerFactory handlers();
+
+    abstract ChannelFactory<Channel> datagrams();
 
     abstract ChannelFactory<SocketChannel> dialled();
 

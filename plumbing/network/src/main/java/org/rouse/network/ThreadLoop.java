@@ -1,85 +1,67 @@
 package org.rouse.network;
 
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 
 /**
- * A loop on a thread of its own, which parks between tasks. Every method may be called from any thread.
+ * A loop on real threads: one of its own, or those of a {@link Reactor}, one at a time. Every method may be called from any thread.
  *
  * <p>A task that throws has left its state machine in an unknown state, so it ends the process. The queue has no bound
  * of its own, because a state machine's own tasks must never be dropped: whoever feeds it from outside keeps one.
  */
-public final class ThreadLoop implements Loop, AutoCloseable {
+public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     /** The exit code of a process whose loop failed. */
     public static final int FAILED = 70;
 
     public static final Duration SHORT_NAP = Duration.ofNanos(200_000);
 
     private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
-    /** A selector counts whole milliseconds, so less than one is slept in pieces, with a look at the sockets after each. */
-    private static final long LONGEST_DEAF_US = 300;
-
     private static final long LONGEST_DELAY_US = TimeUnit.DAYS.toMicros(36_500);
-    private static final long ORIGIN_NS = System.nanoTime();
 
     // It is told from other tasks by its identity.
     @SuppressWarnings("UnnecessaryLambda")
-    private static final Runnable END_OF_TURN = () -> {};
+    private static final Runnable END_OF_PASS = () -> {};
 
+    final Reactor reactor;
+
+    private final boolean prompt;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerHeap timers = new TimerHeap();
-    private final Pacer pacer;
-    private final Consumer<Throwable> onFailure;
-    private final LoopThread thread;
-    private volatile @Nullable Sockets sockets;
-    private volatile boolean parked;
-    private volatile boolean selecting;
-    private volatile boolean closed;
+    private boolean inPass;
+    /** Not volatile, since a thread only asks whether it is the runner itself. */
+    private @Nullable Thread runner;
 
-    private ThreadLoop(String name, Duration nap, Consumer<Throwable> onFailure) {
-        pacer = new Pacer(nap);
-        this.onFailure = onFailure;
-        thread = new LoopThread(this::run, name);
-        thread.setDaemon(true);
+    ThreadLoop(Reactor reactor, boolean prompt) {
+        this.reactor = reactor;
+        this.prompt = prompt;
     }
 
-    /** The thread is a daemon: it does not keep the process alive. */
+    /** With a thread of its own. That is a daemon: it does not keep the process alive. */
     public static ThreadLoop start(String name) {
         return start(name, SHORT_NAP);
     }
 
-    /** Under a stream of tasks it wakes once in each {@code nap}. A longer one spares the processor, and delays the tasks. */
+    /** Under a stream of messages and timers it wakes once in each {@code nap}. A longer one spares the processor, and delays them. */
     public static ThreadLoop start(String name, Duration nap) {
-        return start(name, nap, failure -> halt(name, failure));
+        return new Reactor(name, 1, 1, nap, failure -> halt(name, failure)).loop();
     }
 
     /** A loop that stops at its first failure and reports it, leaving the process alive. */
     static ThreadLoop start(String name, Consumer<Throwable> onFailure) {
-        return start(name, SHORT_NAP, onFailure);
-    }
-
-    private static ThreadLoop start(String name, Duration nap, Consumer<Throwable> onFailure) {
-        ThreadLoop loop = new ThreadLoop(name, nap, onFailure);
-        loop.thread.start();
-        return loop;
+        return new Reactor(name, 1, 1, SHORT_NAP, onFailure).loop();
     }
 
     @Override
     public long nowUs() {
-        return (System.nanoTime() - ORIGIN_NS) / 1_000;
+        return Reactor.nowUs();
     }
 
     @Override
@@ -90,18 +72,33 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public long processorUs() {
-        return ProcessorTimes.BEAN.getCurrentThreadCpuTime() / 1_000;
+        return reactor.processorTime.readUs(nowUs());
     }
 
     @Override
     public void execute(Runnable task) {
-        if (closed) {
-            return;
+        if (!reactor.isClosed()) {
+            tasks.add(task);
+            reactor.notice(this);
         }
-        tasks.add(task);
-        if (parked) {
-            parked = false;
-            wake();
+    }
+
+    @Override
+    public void hurry() {
+        reactor.pacer.hurry(nowUs());
+        reactor.releaseGathered();
+    }
+
+    /**
+     * Runs a short task, on any thread, that starts something whose cost is shared by all that has gathered, as a sync's is. Under a stream
+     * of messages it waits for the next lot, unless somebody is in a hurry.
+     */
+    public void inCompany(Runnable task) {
+        reactor.gather(task);
+        if (reactor.pacer.gathers(nowUs())) {
+            after(reactor.pacer.napUs / 2, reactor::releaseGathered);
+        } else {
+            reactor.releaseGathered();
         }
     }
 
@@ -117,86 +114,68 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         return CompletableFuture.supplyAsync(work, this::execute);
     }
 
-    /** Stops after the running task, and forgets the rest. */
+    /** Stops its reactor after the running tasks, and forgets the rest. */
     @Override
     public void close() {
-        closed = true;
-        wake();
-        if (Thread.currentThread() != thread) {
-            try {
-                thread.join(TimeUnit.SECONDS.toMillis(5));
-            } catch (InterruptedException interrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
+        reactor.close();
     }
 
-    /** From now on the loop calls the reader whenever something waits in the channel, which must not block. */
-    void watch(SelectableChannel channel, Sockets.Reader reader) {
-        onLoop(() -> {
-            Sockets own = sockets == null ? new Sockets() : sockets;
-            sockets = own;
-            own.add(channel, reader);
-        });
+    @Override
+    boolean isPrompt() {
+        return prompt;
     }
 
-    private void wake() {
-        Sockets own = sockets;
-        if (own != null && selecting) {
-            own.wake();
-        } else {
-            LockSupport.unpark(thread);
+    @Override
+    boolean hasTasks() {
+        return !tasks.isEmpty();
+    }
+
+    long nextDueUs() {
+        return timers.nextDueUs();
+    }
+
+    /** The second pass sends what the first has gathered, before anything new is taken in. */
+    @Override
+    void turn() {
+        runner = Thread.currentThread();
+        pass();
+        if (!inPass) {
+            pass();
         }
+        runner = reactor.isShared() ? null : runner;
     }
 
     private void onLoop(Runnable task) {
-        if (Thread.currentThread() == thread) {
+        if (Thread.currentThread() == runner) {
             task.run();
         } else {
             execute(task);
         }
     }
 
-    private void run() {
-        try {
-            while (!closed) {
-                readSockets();
-                runQueued();
-                // What those tasks and timers have gathered to send leaves before anything new is taken in.
-                runQueued();
-                if (tasks.isEmpty() && !pacer.naps()) {
-                    park();
-                }
-            }
-        } catch (Throwable failure) {
-            closed = true;
-            onFailure.accept(failure);
-        } finally {
-            if (sockets != null) {
-                sockets.close();
-            }
-        }
-    }
-
-    private void readSockets() throws IOException {
-        if (sockets != null) {
-            sockets.read();
-        }
-    }
-
     /**
-     * Runs all that is queued by now, however much, and the timers in between. If the sockets were read again after a fixed
-     * number, a loop that is behind would take in datagrams faster than it ran the tasks that answer them.
+     * Runs all that is queued by now, and the timers in between. If the sockets were read again after a fixed number, a loop that is behind
+     * would take in datagrams faster than it ran the tasks that answer them. It breaks off only for other loops that have no thread.
      */
-    private void runQueued() {
-        if (!tasks.isEmpty()) {
-            tasks.add(END_OF_TURN);
-            int ran = 0;
-            for (Runnable task = tasks.remove(); task != END_OF_TURN && !closed; task = tasks.remove()) {
-                task.run();
-                if (++ran % TASKS_BETWEEN_TIMER_CHECKS == 0) {
-                    runDue();
+    private void pass() {
+        if (!inPass && !tasks.isEmpty()) {
+            tasks.add(END_OF_PASS);
+            inPass = true;
+        }
+        long askedUs = nowUs();
+        for (int ran = 1; inPass && !reactor.isClosed(); ran++) {
+            Runnable task = tasks.remove();
+            inPass = task != END_OF_PASS;
+            task.run();
+            if (ran % TASKS_BETWEEN_TIMER_CHECKS == 0) {
+                runDue();
+            }
+            long nowUs = inPass && reactor.isShared() ? nowUs() : askedUs;
+            if (nowUs - askedUs > reactor.patienceUs(nowUs)) {
+                if (!reactor.letsGoOn(nowUs)) {
+                    break;
                 }
+                askedUs = nowUs;
             }
         }
         runDue();
@@ -204,33 +183,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     private void runDue() {
         long nowUs = nowUs();
-        while (!closed && timers.nextDueUs() <= nowUs) {
+        while (!reactor.isClosed() && timers.nextDueUs() <= nowUs) {
             timers.takeNext().run();
         }
-        thread.wakeSocketThreads();
-    }
-
-    private void park() throws IOException {
-        long delayUs = Math.min(timers.nextDueUs() - nowUs(), LONGEST_DELAY_US);
-        Sockets own = sockets;
-        selecting = own != null && delayUs >= 1_000;
-        parked = true;
-        // Looked at again after raising the flag, or a task added in between would wait unseen.
-        if (tasks.isEmpty() && !closed) {
-            if (own == null) {
-                LockSupport.parkNanos(delayUs * 1_000);
-            } else if (selecting) {
-                own.await(delayUs / 1_000);
-            } else {
-                LockSupport.parkNanos(Math.min(delayUs, LONGEST_DEAF_US) * 1_000);
-            }
-        }
-        parked = false;
-    }
-
-    /** Found at first use, and only once: each search takes as long as several messages. */
-    private static final class ProcessorTimes {
-        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
     }
 
     /** Ends the process because one of its threads has failed. */

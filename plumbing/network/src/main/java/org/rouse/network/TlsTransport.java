@@ -200,8 +200,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     SendQueue outboxTo(Identity.Kind other) {
         boolean betweenCoordinators = kind() == Identity.Kind.COORDINATOR && other == Identity.Kind.COORDINATOR;
-        return new SendQueue(
-                betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, betweenCoordinators, dropped);
+        return new SendQueue(betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, dropped);
     }
 
     void deliver(String from, String mailbox, byte[] message) {

@@ -62,11 +62,11 @@ class ThreadLoopTest {
     @Test
     void aLoopThatIsBehindRunsAllItsTasksBeforeItReadsItsSocketsAgain() throws Exception {
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (ThreadLoop loop = ThreadLoop.start("test");
-                UdpPort port = UdpPort.bind(anyPort)) {
+        try (ThreadLoop loop = ThreadLoop.start("test")) {
+            UdpPort port = UdpPort.bind(anyPort, loop);
             AtomicInteger ran = new AtomicInteger();
             CompletableFuture<Integer> ranBeforeReading = new CompletableFuture<>();
-            port.listen(loop, (from, datagram) -> ranBeforeReading.complete(ran.get()));
+            port.listen((from, datagram) -> ranBeforeReading.complete(ran.get()));
             loop.execute(() -> {
                 loop.execute(() -> port.send(port.address(), new byte[1]));
                 for (int task = 0; task < 10_000; task++) {
@@ -80,11 +80,11 @@ class ThreadLoopTest {
     @Test
     void aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext() throws Exception {
         int sent = 300;
-        try (ThreadLoop loop = ThreadLoop.start("test");
-                UdpPort port = UdpPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+        try (ThreadLoop loop = ThreadLoop.start("test")) {
+            UdpPort port = UdpPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loop);
             AtomicInteger read = new AtomicInteger();
             CompletableFuture<Integer> readInOneTurn = new CompletableFuture<>();
-            port.listen(loop, (from, datagram) -> {
+            port.listen((from, datagram) -> {
                 if (read.getAndIncrement() == 0) {
                     loop.execute(() -> readInOneTurn.complete(read.get()));
                 }
@@ -152,12 +152,12 @@ class ThreadLoopTest {
     @Test
     void aDatagramCanBeAnsweredWhereItCameFrom() throws Exception {
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (ThreadLoop loop = ThreadLoop.start("test");
-                UdpPort caller = UdpPort.bind(anyPort);
-                UdpPort echo = UdpPort.bind(anyPort)) {
+        try (ThreadLoop loop = ThreadLoop.start("test")) {
+            UdpPort caller = UdpPort.bind(anyPort, loop);
+            UdpPort echo = UdpPort.bind(anyPort, loop);
             CompletableFuture<byte[]> answer = new CompletableFuture<>();
-            echo.listen(loop, echo::send);
-            caller.listen(loop, (from, datagram) -> answer.complete(datagram));
+            echo.listen(echo::send);
+            caller.listen((from, datagram) -> answer.complete(datagram));
             caller.send(echo.address(), new byte[] {1, 2, 3});
             assertThat(answer.get(30, SECONDS)).containsExactly(1, 2, 3);
         }

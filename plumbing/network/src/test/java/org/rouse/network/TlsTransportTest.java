@@ -41,8 +41,9 @@ class TlsTransportTest {
     private static final String GATEWAY = "b1/c1/gw";
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-    private final Network network = new Network(2);
-    private final ThreadLoop loop = ThreadLoop.start("test");
+    private final ThreadLoop loop =
+            Reactor.start("test", 2, ThreadLoop.SHORT_NAP).loop();
+    private final Network network = new Network(loop, 2);
     private Path scratch;
     private Path cluster;
     private TlsTransport one;

@@ -1,7 +1,7 @@
 package org.rouse.platform;
 
 /**
- * The one thread that runs a state machine, and its clocks. Only {@link #execute} may be called from another thread.
+ * What runs a state machine, one task at a time, and its clocks. Only {@link #execute} may be called from another thread.
  */
 public interface Loop {
     /** Monotonic time, comparable only within this process. */
@@ -17,6 +17,9 @@ public interface Loop {
 
     /** Runs the task after those that are already queued. */
     void execute(Runnable task);
+
+    /** Says that somebody waits for what this node is about to send or hear, so for a moment it should gather nothing. */
+    default void hurry() {}
 
     Timer after(long delayUs, Runnable task);
 

@@ -21,6 +21,7 @@ import org.rouse.coordinator.NodeSettings;
 import org.rouse.messages.Release;
 import org.rouse.network.Identity;
 import org.rouse.network.NodeCredentials;
+import org.rouse.network.Reactor;
 import org.rouse.network.ThreadLoop;
 import org.rouse.network.TlsTransport;
 import org.rouse.platform.Loop;
@@ -39,10 +40,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
     private static final AtomicBoolean WARM = new AtomicBoolean();
     private static final int MOST_LOOPS = 8;
-    private static final int FEW_CORES = 4;
-    // Waking threads and syncing are a third of what a small node does, and a millisecond is little beside the radio.
-    private static final Duration THRIFTY_NAP = Duration.ofMillis(1);
-    private static final Duration THRIFTY_SYNCS = Duration.ofMillis(2);
+    // Waking threads and syncing would be a third of what a busy node does, and this is little beside the radio.
+    private static final Duration NAP = Duration.ofNanos(700_000);
     // Long enough for a request that is passing through this node to finish its round on the radio.
     private static final long LAST_ANSWERS_MS = 500;
 
@@ -84,21 +83,18 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 Release.CURRENT,
                 settings.coordinators().containsKey(founders.get(0)),
                 settings.places());
-        boolean thrifty = Threads.cores() <= FEW_CORES;
-        FileDisk disk = new FileDisk(
-                settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO, task -> Threads.vital("disk", task));
-        Duration nap = thrifty ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
-        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
+        Reactor reactor = Reactor.start("reactor", Math.min(MOST_LOOPS, Threads.cores()), NAP);
+        ThreadLoop prompt = reactor.promptLoop();
+        Loop standIn = threads.adopt(prompt);
+        FileDisk disk = new FileDisk(settings.data(), prompt::inCompany, task -> Threads.vital("disk", task));
+        TlsTransport transport = threads.network(standIn, Math.max(1, Math.min(4, Threads.cores() / 2)))
                 .coordinator(credentials, settings.listen(), settings.coordinators());
-        Loop standIn = threads.loop("stand-in");
         Transport mesh = Mesh.over(
                 settings.rigging().around(transport),
                 standIn,
                 Threads.freshRandom().nextInt());
-        // A client's transaction passes through these loops seven times, and would meet a nap at each.
-        Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores())))
-                .mapToObj(number -> threads.loop("shards-" + number, loopsNap))
+                .mapToObj(number -> threads.adopt(reactor.loop()))
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
                 own,

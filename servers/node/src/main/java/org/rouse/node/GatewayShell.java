@@ -1,9 +1,9 @@
 package org.rouse.node;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +44,9 @@ public final class GatewayShell {
 
     public static final int GATEWAYS_A_LOOP = 50;
 
+    /** Only a loop with many gateways is ever busy enough to nap. */
+    private static final Duration NAP = Duration.ofNanos(500_000);
+
     private final List<TlsTransport> transports = new ArrayList<>();
 
     /**
@@ -73,9 +76,8 @@ public final class GatewayShell {
     public static GatewayShell start(Settings settings, Threads threads) throws IOException {
         GatewayShell shell = new GatewayShell();
         int loopCount = Math.min(Threads.cores(), 1 + (settings.credentials().size() - 1) / GATEWAYS_A_LOOP);
-        Network network = threads.network((loopCount + 1) / 2);
         List<GatewayLoop> loops = IntStream.range(0, loopCount)
-                .mapToObj(number -> new GatewayLoop(threads, threads.loop("gateways-" + number)))
+                .mapToObj(number -> new GatewayLoop(threads, threads.loop("gateways-" + number, NAP)))
                 .toList();
         Executor disk = threads.pool("equipment-disk", 1);
         Executor marksDisk = threads.pool("epochs-disk", 1);
@@ -85,7 +87,7 @@ public final class GatewayShell {
                     shell.transports.size() * loopCount / settings.credentials().size());
             Loop loop = shared.loop;
             NodeCredentials credentials = NodeCredentials.load(folder);
-            TlsTransport transport = network.gateway(credentials, settings.coordinators());
+            TlsTransport transport = shared.network.gateway(credentials, settings.coordinators());
             shell.transports.add(transport);
             Gateway gateway = new Gateway(
                     loop,
@@ -139,12 +141,6 @@ public final class GatewayShell {
         transports.forEach(transport -> transport.isolateFrom(node -> begins));
     }
 
-    /** A port for talking to one address alone, which is on loopback if that is. */
-    public static UdpPort portFacing(InetSocketAddress peer) throws IOException {
-        InetAddress own = peer.getAddress().isLoopbackAddress() ? peer.getAddress() : null;
-        return UdpPort.bind(new InetSocketAddress(own, 0));
-    }
-
     private static void halt(String why) {
         LoggerFactory.getLogger(GatewayShell.class).error("this gateway stops: {}", why);
         Runtime.getRuntime().halt(ThreadLoop.FAILED);
@@ -153,12 +149,14 @@ public final class GatewayShell {
     /** A loop, with a port for each address at which its gateways have radios. */
     private static final class GatewayLoop {
         final Loop loop;
+        final Network network;
         private final Threads threads;
         private final Map<InetSocketAddress, RemoteRadios> byAddress = new HashMap<>();
 
         GatewayLoop(Threads threads, Loop loop) {
             this.threads = threads;
             this.loop = loop;
+            network = threads.network(loop, 1);
         }
 
         RemoteRadios radiosAt(InetSocketAddress address) throws IOException {
@@ -166,9 +164,9 @@ public final class GatewayShell {
             if (known != null) {
                 return known;
             }
-            UdpPort port = portFacing(address);
+            UdpPort port = threads.portFacing(address, loop);
             RemoteRadios radios = new RemoteRadios(loop, datagram -> port.send(address, datagram));
-            threads.listen(port, loop, (from, bytes) -> {
+            port.listen((from, bytes) -> {
                 if (from.equals(address)) {
                     radios.receive(bytes);
                 }

@@ -1,5 +1,8 @@
 package org.rouse.node;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +57,11 @@ public final class Threads implements AutoCloseable {
     }
 
     Loop loop(String name, Duration nap) {
-        ThreadLoop thread = ThreadLoop.start(name, nap);
+        return adopt(ThreadLoop.start(name, nap));
+    }
+
+    /** Gives the loop this process's clock, and ends it with the rest. */
+    Loop adopt(ThreadLoop thread) {
         closers.add(thread::close);
         Loop loop = clock.apply(thread);
         threadsByLoop.put(loop, thread);
@@ -62,16 +69,18 @@ public final class Threads implements AutoCloseable {
     }
 
     /** The loop must be one of these threads. */
-    public void listen(UdpPort port, Loop loop, UdpPort.Receiver receiver) {
-        port.listen(Objects.requireNonNull(threadsByLoop.get(loop)), receiver);
+    public UdpPort bind(InetSocketAddress address, Loop loop) throws IOException {
+        return UdpPort.bind(address, Objects.requireNonNull(threadsByLoop.get(loop)));
     }
 
-    Network network(int threadCount) {
-        return network(threadCount, ThreadLoop.SHORT_NAP);
+    /** A port for talking to one address alone, which is on loopback if that is. */
+    public UdpPort portFacing(InetSocketAddress peer, Loop loop) throws IOException {
+        InetAddress own = peer.getAddress().isLoopbackAddress() ? peer.getAddress() : null;
+        return bind(new InetSocketAddress(own, 0), loop);
     }
 
-    Network network(int threadCount, Duration nap) {
-        Network network = new Network(threadCount, nap);
+    Network network(Loop loop, int handshakeThreads) {
+        Network network = new Network(Objects.requireNonNull(threadsByLoop.get(loop)), handshakeThreads);
         closers.add(network::close);
         return network;
     }

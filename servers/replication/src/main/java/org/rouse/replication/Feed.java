@@ -49,6 +49,7 @@ final class Feed {
     private long heardUs = Quorum.NONE;
     private long durableIndex;
     private boolean rejoined;
+    private boolean hurried;
 
     /** Numbers the present offer of a rest. Whatever wakes the feed voids it. */
     private int offer = 1;
@@ -133,6 +134,10 @@ final class Feed {
         }
     }
 
+    void hurry() {
+        hurried = true;
+    }
+
     void heardBusy() {
         heardUs = seat.nowUs();
     }
@@ -209,7 +214,8 @@ final class Feed {
 
     private void sendEntries() {
         wake();
-        Append.Builder append = append();
+        Append.Builder append = append().setHurried(hurried);
+        hurried = false;
         long index = lastSent.getIndex();
         int bytes = 0;
         while (index < raft.lastIndex() && bytes < seat.sizes().pieceBytes()) {

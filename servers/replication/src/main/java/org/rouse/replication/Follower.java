@@ -56,6 +56,9 @@ final class Follower {
     }
 
     void append(Append append) {
+        if (append.getHurried()) {
+            outbox.seat().loop().hurry();
+        }
         OptionalLong agreed = raft.accept(leader, term, append);
         if (agreed.isPresent()) {
             agreesUpTo(agreed.getAsLong());

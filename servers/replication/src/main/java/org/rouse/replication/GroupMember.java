@@ -91,6 +91,14 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public void hurry() {
+        RaftLeader leader = roles.serving();
+        if (leader != null) {
+            leader.hurry();
+        }
+    }
+
+    @Override
     public @Nullable String leader() {
         return roles.raft().leader();
     }

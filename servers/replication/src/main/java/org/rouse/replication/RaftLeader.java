@@ -109,6 +109,11 @@ final class RaftLeader {
         queuedBytes += entry.length;
     }
 
+    void hurry() {
+        seat.loop().hurry();
+        feeds.values().forEach(Feed::hurry);
+    }
+
     void heard(String node, Envelope message) {
         Feed feed = feeds.get(node);
         if (feed == null) {

@@ -13,6 +13,9 @@ public interface Replica {
      */
     void propose(long term, byte[] entry);
 
+    /** Says that somebody waits for what has just been proposed, so no member should let it wait for company. */
+    default void hurry() {}
+
     /** Ends the term, if this member still leads in it. Another member is asked to lead, but this one may be elected again. */
     default void resign(long term) {
         throw new UnsupportedOperationException("this log has no other term");

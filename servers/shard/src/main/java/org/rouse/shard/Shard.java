@@ -24,6 +24,7 @@ import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
@@ -239,7 +240,7 @@ public final class Shard implements Replica.Machine {
         }
         Capture committed = new Capture(ledger.state());
         long steadyOffsetUs = ledger.clock().nowUs() - loop.nowUs();
-        Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
+        Proposals.Proposer log = (entry, hurried) -> runner.handBack(() -> propose(term, entry, hurried));
         Loop own = runner.loop();
         List<StaleVote> unreported = ledger.unreportedVotes();
         OptionalLong slowFromUs = ledger.clock().slowFromUs();
@@ -310,11 +311,14 @@ public final class Shard implements Replica.Machine {
     }
 
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
-    private void propose(long term, LogEntry entry) {
+    private void propose(long term, LogEntry entry, boolean hurried) {
         if (term == leadingTerm) {
             byte[] encoded = ledger.encode(entry);
             proposed.add(entry);
             requireNonNull(replica).propose(term, encoded);
+            if (hurried) {
+                replica.hurry();
+            }
         }
     }
 

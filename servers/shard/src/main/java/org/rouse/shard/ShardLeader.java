@@ -39,6 +39,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.home.ParcelReceiver;
 import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.leading.StaleVotes;
@@ -107,7 +108,7 @@ final class ShardLeader {
             Loop loop,
             Transport transport,
             ShardHost host,
-            Consumer<LogEntry> log,
+            Proposals.Proposer log,
             ShardState state,
             long steadyUs,
             Ledger ledger,

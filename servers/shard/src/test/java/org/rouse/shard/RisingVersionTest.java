@@ -29,7 +29,7 @@ class RisingVersionTest {
                 0,
                 new ShardState(),
                 campus.heap(),
-                follower::apply,
+                (entry, hurried) -> follower.apply(entry),
                 version::get,
                 bag -> {},
                 txn -> {});

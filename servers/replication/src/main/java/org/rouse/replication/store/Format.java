@@ -2,7 +2,6 @@ package org.rouse.replication.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 
 /** The kinds of file in a node's folder: their names and version. */
 enum Format {
@@ -20,7 +19,8 @@ enum Format {
     }
 
     String file(long number) {
-        return String.format(Locale.ROOT, "%s%012d", prefix, number);
+        String digits = Long.toString(number);
+        return prefix + "0".repeat(Math.max(0, 12 - digits.length())) + digits;
     }
 
     List<Long> numbers(List<String> files) {

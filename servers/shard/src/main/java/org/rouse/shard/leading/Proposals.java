@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -30,7 +29,7 @@ public final class Proposals {
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
     private final Tenure tenure;
-    private final Consumer<LogEntry> proposer;
+    private final Proposer proposer;
     private final IntSupplier clusterVersion;
     private final ShardState.Listener listener;
     private final ArrayDeque<Batch> proposed = new ArrayDeque<>();
@@ -41,6 +40,11 @@ public final class Proposals {
     private long proposedUs;
     private long timedUntilUs = Long.MIN_VALUE;
     private List<StaleVote> justStale = List.of();
+
+    /** Takes entries for the log. */
+    public interface Proposer {
+        void propose(LogEntry entry, boolean hurried);
+    }
 
     private static final class Batch {
         final LogEntry.Builder entry = LogEntry.newBuilder();
@@ -54,7 +58,7 @@ public final class Proposals {
 
     private @Nullable Long asOfUs;
 
-    Proposals(Tenure tenure, Consumer<LogEntry> proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
+    Proposals(Tenure tenure, Proposer proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
         this.tenure = tenure;
         this.proposer = proposer;
         this.clusterVersion = clusterVersion;
@@ -99,7 +103,7 @@ public final class Proposals {
         add(fact.build());
     }
 
-    /** For a client or another shard, which unlike the radio would notice the wait for the beat. */
+    /** For a client, another shard or a {@code safety} rule, none of which waits for the beat. */
     public void hurry() {
         if (open.periodUs != NEVER) {
             proposeWithin(0);
@@ -243,7 +247,7 @@ public final class Proposals {
                     .setSteadyUs(tenure.steadyUs())
                     .setWallUs(tenure.loop().wallUs());
             followClusterVersion();
-            proposer.accept(batch.entry.build());
+            proposer.propose(batch.entry.build(), batch.periodUs == 0);
         }
     }
 }

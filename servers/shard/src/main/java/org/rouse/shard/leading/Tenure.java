@@ -10,7 +10,6 @@ import org.rouse.platform.Loop;
 import org.rouse.shard.battery.Rations;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Heap;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.Plan;
@@ -48,7 +47,7 @@ public final class Tenure {
             long steadyUs,
             ShardState state,
             Heap heap,
-            Consumer<LogEntry> proposer,
+            Proposals.Proposer proposer,
             IntSupplier clusterVersion,
             Consumer<String> onChange,
             Consumer<TxnId> onStages) {

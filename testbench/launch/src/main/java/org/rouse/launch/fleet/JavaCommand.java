@@ -24,7 +24,8 @@ record JavaCommand(int cores, int devices) {
             "-XX:G1RSetUpdatingPauseTimePercent=40",
             "-XX:GCTimeRatio=1");
 
-    private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+    private static final List<String> GATEWAYS_COLLECTOR =
+            List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xms48m", "-XX:MaxNewSize=768m");
 
     // With the usual inlining, the optimising compiler is still busy a minute into the peak.
     private static final List<String> LESS_INLINING =
@@ -48,10 +49,9 @@ record JavaCommand(int cores, int devices) {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS"));
         if (!isLarge(devices)) {
-            command.addAll(SMALL_HEAP);
-            command.add("-XX:TieredStopAtLevel=1");
+            command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmn24m"));
         } else if (job.hasGateways()) {
-            command.addAll(SMALL_HEAP);
+            command.addAll(GATEWAYS_COLLECTOR);
             command.addAll(LESS_INLINING);
         } else {
             // Memory is touched at the start, in large pages, since a page fault is slow in a virtual machine.

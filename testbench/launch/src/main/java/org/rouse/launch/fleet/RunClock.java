@@ -48,6 +48,11 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public void hurry() {
+        loop.hurry();
+    }
+
+    @Override
     public Timer after(long delayUs, Runnable task) {
         return loop.after(delayUs, task);
     }

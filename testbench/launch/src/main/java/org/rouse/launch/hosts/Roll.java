@@ -35,8 +35,8 @@ final class Roll implements AutoCloseable {
                 .filter(machine -> machine.role() != Machine.Role.RUNNER)
                 .map(Machine::name)
                 .collect(Collectors.toSet());
-        port = UdpPort.bind(hosts.runner().address());
-        port.listen(loop, this::answer);
+        port = UdpPort.bind(hosts.runner().address(), loop);
+        port.listen(this::answer);
     }
 
     synchronized void announce(Cue.Stage stage) {
@@ -63,9 +63,8 @@ final class Roll implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         loop.close();
-        port.close();
     }
 
     private void answer(InetSocketAddress from, byte[] datagram) {

@@ -28,7 +28,6 @@ import org.rouse.hardware.SimulatedCell;
 import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.network.UdpPort;
-import org.rouse.node.GatewayShell;
 import org.rouse.node.Threads;
 import org.rouse.platform.Loop;
 import org.rouse.record.DeviceLine;
@@ -97,7 +96,7 @@ public final class DevicesShell {
         Map<String, SiteGateway> gateways =
                 scenario.site().gateways().stream().collect(Collectors.toMap(SiteGateway::name, Function.identity()));
         DevicesShell shell = new DevicesShell(threads);
-        UdpPort port = UdpPort.bind(listen);
+        UdpPort port = threads.bind(listen, shell.loop);
         CellHub hub = new CellHub(shell.loop);
         for (String name : names) {
             SiteGateway gateway = gateways.get(name);
@@ -121,7 +120,7 @@ public final class DevicesShell {
             shell.add(cell.devices());
         }
         shell.shareOut(scenario.stimuli());
-        threads.listen(port, shell.loop, new HubPort(hub, port, shell.loop));
+        port.listen(new HubPort(hub, port, shell.loop));
         return shell;
     }
 
@@ -131,7 +130,7 @@ public final class DevicesShell {
         SiteDevice device = device(settings.scenario(), name);
         List<DeviceSetup> setups = setups(settings, device.cell(), List.of(device));
         DevicesShell shell = new DevicesShell(threads);
-        UdpPort port = GatewayShell.portFacing(hub);
+        UdpPort port = threads.portFacing(hub, shell.loop);
         RemoteDevice remote = new RemoteDevice(
                 shell.loop,
                 device.cell(),
@@ -141,7 +140,7 @@ public final class DevicesShell {
                 datagram -> port.send(hub, datagram));
         shell.add(remote.devices());
         shell.shareOut(settings.scenario().stimuli());
-        threads.listen(port, shell.loop, (from, datagram) -> {
+        port.listen((from, datagram) -> {
             if (from.equals(hub)) {
                 remote.receive(datagram);
             }

@@ -14,7 +14,6 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,12 +21,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.disk.Disk;
@@ -43,25 +42,24 @@ public final class FileDisk implements Disk, Closeable {
     private static final int CLOSE_WAIT_S = 10;
 
     private final Path folder;
-    private final long spacingNs;
+    private final Executor gate;
     private final FileChannel lock;
     private final Map<Lane, Writer> writers = new EnumMap<>(Lane.class);
-    private long readyNs = System.nanoTime();
 
     /** Opens the folder, and makes it if need be. */
     public FileDisk(Path folder) throws IOException {
-        this(folder, Duration.ZERO, Thread::new);
+        this(folder, Runnable::run, Thread::new);
     }
 
-    /** The log's syncs begin at least {@code spacing} apart, which makes them fewer and later. If a thread of the
+    /** Each of the log's syncs is begun through the {@code gate}, which may wait for more to gather. If a thread of the
      * factory dies, a change may never finish, so the node must stop. */
-    public FileDisk(Path folder, Duration spacing, ThreadFactory threads) throws IOException {
+    public FileDisk(Path folder, Executor gate, ThreadFactory threads) throws IOException {
         for (Lane lane : Lane.values()) {
             writers.put(
                     lane,
                     new Writer(lane.name().toLowerCase(Locale.ROOT), lane == Lane.LOG ? LOG_ROOM_BYTES : 0, threads));
         }
-        spacingNs = spacing.toNanos();
+        this.gate = gate;
         this.folder = Files.createDirectories(folder).toAbsolutePath();
         Path parent = this.folder.getParent();
         if (parent != null) {
@@ -147,11 +145,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public void whenReady(Runnable task) {
-        writer(Lane.LOG).execute(() -> {
-            LockSupport.parkNanos(readyNs - System.nanoTime());
-            readyNs = System.nanoTime() + spacingNs;
-            task.run();
-        });
+        gate.execute(() -> writer(Lane.LOG).execute(task));
     }
 
     @Override

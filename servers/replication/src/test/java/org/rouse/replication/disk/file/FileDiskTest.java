@@ -98,7 +98,7 @@ class FileDiskTest {
             thread.setUncaughtExceptionHandler((dead, failure) -> fatal.complete(failure));
             return thread;
         };
-        try (FileDisk disk = new FileDisk(folder, Duration.ZERO, watched)) {
+        try (FileDisk disk = new FileDisk(folder, Runnable::run, watched)) {
             disk.whenReady(() -> {
                 throw new OutOfMemoryError("direct memory");
             });

@@ -1,0 +1,127 @@
+package org.rouse.network;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ReactorTest {
+    private final Reactor reactor = Reactor.start("test", 3, Duration.ofMillis(1));
+
+    @AfterEach
+    void stop() {
+        reactor.close();
+    }
+
+    @Test
+    void loopsThatPassWorkRoundLoseNoneAndNeverRunTwoTasksAtOnce() throws Exception {
+        int batons = 20;
+        int hops = 5_000;
+        List<ThreadLoop> loops = Stream.generate(reactor::loop).limit(6).toList();
+        List<AtomicInteger> inside =
+                Stream.generate(AtomicInteger::new).limit(6).toList();
+        AtomicInteger overlaps = new AtomicInteger();
+        int[] ran = new int[loops.size()];
+        CountDownLatch finished = new CountDownLatch(batons);
+        class Baton {
+            void pass(int left) {
+                int to = ThreadLocalRandom.current().nextInt(loops.size());
+                Runnable hop = () -> {
+                    overlaps.addAndGet(inside.get(to).getAndIncrement());
+                    ran[to]++;
+                    if (left % 1_000 < 500) {
+                        loops.get(to).hurry();
+                    }
+                    if (left == 1) {
+                        finished.countDown();
+                    } else {
+                        pass(left - 1);
+                    }
+                    inside.get(to).decrementAndGet();
+                };
+                switch (left % 100) {
+                    case 0 -> loops.get(to).after(300, hop);
+                    case 50 -> reactor.sockets.execute(() -> loops.get(to).execute(hop));
+                    default -> loops.get(to).execute(hop);
+                }
+            }
+        }
+        for (int baton = 0; baton < batons; baton++) {
+            new Baton().pass(hops);
+        }
+
+        assertThat(finished.await(60, SECONDS)).isTrue();
+        assertThat(overlaps).hasValue(0);
+        assertThat(Arrays.stream(ran).sum()).isEqualTo(batons * hops);
+    }
+
+    @Test
+    void aLongTaskHoldsUpNoOtherLoopThatItHasGivenWork() throws Exception {
+        ThreadLoop other = reactor.loop();
+
+        assertThat(reactor.loop().call(() -> other.call(() -> "ran").join()).get(30, SECONDS))
+                .isEqualTo("ran");
+    }
+
+    @Test
+    void theSocketsAndAPromptLoopsTimersGoOnWhileEveryOtherLoopIsHeldUp() throws Exception {
+        CompletableFuture<Boolean> served = new CompletableFuture<>();
+        Semaphore heldUp = new Semaphore(0);
+        Stream.generate(reactor::loop)
+                .limit(8)
+                .forEach(loop -> loop.execute(() -> {
+                    heldUp.release();
+                    served.join();
+                }));
+        assertThat(heldUp.tryAcquire(3, 30, SECONDS)).isTrue();
+
+        reactor.promptLoop().after(50_000, () -> reactor.sockets.execute(() -> served.complete(true)));
+
+        assertThat(served.get(30, SECONDS)).isTrue();
+    }
+
+    @Test
+    void anIdleReactorWakesForEveryTaskFromOutside() throws Exception {
+        ThreadLoop loop = reactor.loop();
+        Semaphore ran = new Semaphore(0);
+        for (int task = 0; task < 6_000; task++) {
+            if (task % 100 == 0) {
+                loop.inCompany(ran::release);
+            } else if (task % 2 == 0) {
+                loop.execute(ran::release);
+            } else {
+                reactor.sockets.execute(ran::release);
+            }
+            assertThat(ran.tryAcquire(30, SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void onlyAStreamOfWakesBringsNapsAndAHurryEndsThem() {
+        Pacer pacer = new Pacer(1_000);
+        long nowUs = 0;
+        for (; nowUs < 1_000_000; nowUs += 1_100) {
+            assertThat(pacer.naps(nowUs)).isFalse();
+        }
+        for (int wake = 0; wake < 100; wake++) {
+            pacer.naps(nowUs++);
+        }
+        assertThat(pacer.naps(nowUs)).isTrue();
+        assertThat(pacer.gathers(nowUs)).isTrue();
+
+        pacer.hurry(nowUs);
+
+        assertThat(pacer.naps(nowUs)).isFalse();
+        assertThat(pacer.gathers(nowUs)).isFalse();
+    }
+}
