@@ -1,4 +1,4 @@
-# A device with a tiny allowance refused work before its account was empty (open)
+# A device with a tiny allowance refused work before its account was empty
 
 **Found by.** The seeded simulation, seeds 9516792 and 9524297. Both fail alike at 95a32ad4.
 
@@ -9,4 +9,7 @@
 **Shrunk.** Seed 9524297 needs no fault, sample or request but the probes: two rules fight over an actuator, and both read the sensor. It draws the textbook protocol, and 3 of 16 streams of
 losses fail. In some the probes end with `unreachable` instead. A like case with the wake-aware protocol was refused in 8 of 12 streams, but there the account was nearly empty, so that proves nothing.
 
-**Test.** `ShrunkSeedsTest` has the expected failure.
+## How it was mended
+
+The account was empty: the device itself reported 2.75, most of it spent before the meters start. The two fighting rules shared one kept vote, so none of their firings had asked for a part, and the ration slows only
+firings that have. The level rose all the same. Now a firing on readings also counts when the device's own level has risen since the last commit. `ShrunkSeedsTest` holds in all 80 streams.

@@ -90,4 +90,9 @@ Pacing is not the only delay. With allowances that paced nobody, every rule had 
 **Not mended.** Forgiving that waste would break the battery table, as in [long-lockout](bug-long-lockout.md#still-open-and-why-no-fix-is-possible). It has to be avoided instead: a rule would wake nobody while any node of its rounds is short of time.
 That needs a sign from every shard and gateway of the round, and would also stop work that a slow cluster now does. It was not built.
 
-`ShortOfTimeTest.noRuleIsHeldBackForABatteryHalfAMinuteAfterItsEnd` is the expected failure. It shows the pacing. No test in the build shows the late locks and actions.
+`ShortOfTimeTest.noRuleIsHeldBackForABatteryHalfAMinuteAfterItsEnd` shows the pacing. No test in the build shows the late locks and actions.
+
+## With the breaker
+
+This concerns the pacing alone. A gateway or shard that is short of time is now a culprit that [the breaker](breaker.md) probes, and so is a busy cell. In `ShortOfTimeTest`, 6 of 60 rules then waited while the backlog kept the cell busy, about 80 s, and all were let go within 3 s of each other when it cleared.
+That is longer than the test's half minute, so it stays the expected failure.

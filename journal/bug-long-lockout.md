@@ -1,4 +1,4 @@
-# Pacing outlasted its cause (partly open)
+# Pacing outlasted its cause
 
 Also `rule-rests-after-outage`, `rule-waits-for-others-waste` and `moving-value-starves-rule`.
 
@@ -42,4 +42,7 @@ looks to the shard and the gateway exactly like one in which it goes on. To be b
 The cheapest exchange that asks for a vote costs about 450 µC, which makes 162,000 µC in an hour, and a quarter of the default allowance is 129,600. On such a path it costs more.
 So one of the two promises must give. The battery's is kept, since a flat device serves no rule.
 
-`RationTest.aRuleIsBackWithinTenSecondsOfAnEndThatNothingShows` is the expected failure.
+## How it was mended
+
+[The breaker](breaker.md) pings a device whose vote came late, every 20 to 80 s, and tries the rule once an answer is prompt. The proof above stands, so the promise is now 10 s for an end that can be seen,
+and otherwise as often as the table allows. The test that asked for 10 s with nothing to see is replaced by `BreakerTest` and `PingsTest`. A cause that not even a ping shows still waits for its last round to be paid for.

@@ -31,4 +31,9 @@ device's level. The hour at 720 ms now has 87,547 µC of waste, and those at 640
   To stop those would also change how crowds vote when a log is slow, and was not tried.
 - At 530 ms the rule commits now and then, and each commit clears its failures. The sensor spent 1,190,406 µC, where a rule on readings and its waste may take 1,166,400.
 
-**Tests.** Those in `PacingLimitsTest` with a restless sensor. The hour at 940 ms is expected to fail.
+**Tests.** Those in `PacingLimitsTest` with a restless sensor.
+
+## How it was mended
+
+In one hour a valve had 123 wake calls for seven rounds. By reading, a release that comes seconds late needs a call, the device answers a call with a new vote, and that is declined as late.
+The gateway now books a vote at a call that is declined after 200 ms or more with the unused offers, and briefs the device to give none while the log is slow. With that and [the breaker](breaker.md), the hours at 720 and 940 ms hold. That at 530 ms was not run again.

@@ -1,4 +1,4 @@
-# Devices spend past the battery table under a starved gateway (open)
+# Devices spend past the battery table under a starved gateway
 
 **Found by.** The author of the test for [starved-gateway-locks-a-rule-out](bug-starved-gateway-locks-a-rule-out.md).
 
@@ -7,4 +7,7 @@ In four of the five the gateway stood still for 1.5 s or more at a time.
 
 **Not traced, and no fix tried,** for lack of time. The shard had booked under a quarter of a day of waste where the meter showed over one day, so its estimate misses something. A device that listens for a gateway that has stopped may be that.
 
-**Test.** `StarvedGatewayTest.itsDevicesKeepToTheBatteryTable` is the expected failure.
+## How it was mended
+
+[The breaker](breaker.md) stops the rounds while the gateway stands still, and a locked device's listening for unanswered reports is [no longer booked on transactions](bug-tiny-allowance-is-overrun.md).
+`StarvedGatewayTest` holds in its five slow rhythms. The two changes were not measured apart.

@@ -1,4 +1,4 @@
-# A rule stays paced after its gateway was starved (open)
+# A rule stays paced after its gateway was starved
 
 **Found by.** The independent check, in a long run with seed 52003. It failed `no-match-forgotten`, `rules-resume` and `recovers`.
 
@@ -10,4 +10,6 @@ With four failures and 0.14 to 0.35 of a day wasted, it was paced for 20 minutes
 
 **No fix was tried,** for lack of time. The shard would have to take a gateway that is behind for a trouble, and wake nobody until it has caught up. Pacing less would not do: the waste is already at the battery table's limit.
 
-**Test.** `StarvedGatewayTest.aRuleIsBackWithinTenSecondsOfItsRecovery` is the expected failure.
+## How it was mended
+
+A gap of 600 ms in its heartbeats now makes the gateway a culprit, and [the breaker](breaker.md) wakes nobody until they have been on time for 2 s. `StarvedGatewayTest` holds in all 17 of its rhythms.

@@ -1,4 +1,4 @@
-# A device with a tiny allowance spent more than the table allows (open)
+# A device with a tiny allowance spent more than the table allows
 
 **Found by.** The seeded simulation, seed 9504444. It fails alike at 95a32ad4.
 
@@ -10,4 +10,7 @@ dies. `Patience.listensForOutcome` books that listening on transactions, about 2
 **Wrong guesses.** The seed's written scenario, which lacks its other faults, holds in all of 48 streams of losses. So do a gateway that dies under a lock with no slow answer before it,
 and one that dies while it seeks devices that have no receiver. The meter gave it away: 21 s awake for 84 frames.
 
-**Test.** `TinyAllowanceTest` is the expected failure.
+## How it was mended
+
+Once a report has had to be repeated and the lock is a second old, the listening counts with the reports, as it does with no lock or only an offer. That saves no charge, since the device would listen just the same,
+but an outage no longer empties the account of transactions. `TinyAllowanceTest` holds.

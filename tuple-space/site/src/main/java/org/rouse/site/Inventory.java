@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
+import org.rouse.tuples.BatteryRation;
 
 /** The gateways, devices and points of a site's three tables, checked against one another. */
 final class Inventory {
@@ -38,6 +39,7 @@ final class Inventory {
 
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
+    private final Set<Double> smallAllowances = new HashSet<>();
     private final DeclaredNames gatewayNames = new DeclaredNames(GATEWAYS, "gateway");
     private final DeclaredNames deviceNames = new DeclaredNames(DEVICES, "device");
     private final HardwareIds hardwareIds = new HardwareIds();
@@ -143,6 +145,7 @@ final class Inventory {
                         : null,
                 hardwareIds.read(row, mistakes.stricter()),
                 null);
+        warnOfASmallAllowance(device, row);
         modbus.addDevice(name, row);
         mistakes.stricter().cell(DEVICES, row, () -> reachable(row, device), device);
         if (!name.isEmpty()) {
@@ -160,6 +163,21 @@ final class Inventory {
                     "is below 0.3 seconds: with no wake-up receiver the device listens for a hundredth of that, too short for a frame");
         }
         return device;
+    }
+
+    /** One warning stands for all devices with that allowance. */
+    private void warnOfASmallAllowance(SiteDevice device, Row row) {
+        double allowanceUa = device.allowanceUa();
+        if (allowanceUa > 0 && allowanceUa < SiteDevice.DEFAULT_ALLOWANCE_UA && smallAllowances.add(allowanceUa)) {
+            long pingS = BatteryRation.pingEveryUs(allowanceUa) / 1_000_000;
+            warnings.add(
+                    DEVICES,
+                    row.line(),
+                    "with an allowance_ua of " + row.text("allowance_ua") + ", a rule that keeps failing on "
+                            + device.name()
+                            + " or a device like it waits " + pingS + " to " + 4 * pingS
+                            + " s for each probe, instead of 20 to 80 s; raise the allowance to 6 if that is too long");
+        }
     }
 
     private boolean isOnMains(Row row) {

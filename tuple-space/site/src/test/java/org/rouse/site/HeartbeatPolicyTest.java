@@ -61,6 +61,13 @@ class HeartbeatPolicyTest {
                         SiteDevice.DEFAULT_ALLOWANCE_UA, SiteDevice.MAINS_ALLOWANCE_UA, SiteDevice.MAINS_ALLOWANCE_UA);
     }
 
+    @Test
+    void aSmallAllowanceGetsOneWarningOfTheLongerWaitForProbes() {
+        Site site = site("b/smoke,b/gw,5,yes,,,6\nb/fan,b/gw,5,yes,,,2\nb/lamp,b/gw,5,yes,,,2\n", PURGE);
+
+        assertThat(site.warnings()).singleElement().asString().contains("b/fan", "60 to 240 s");
+    }
+
     private static String onHealth(String line) {
         return "rule r\nwhen\n " + line + "\ndo\n put b/lamp (\"v\", 1)\nend";
     }

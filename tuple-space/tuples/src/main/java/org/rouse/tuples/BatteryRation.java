@@ -24,5 +24,18 @@ public final class BatteryRation {
     /** The device answers nothing but outcomes. */
     public static final double MUTE = 2.8;
 
+    /** So much waste is paid for in each hour. With the reserve of the breakers, and offers, that makes a quarter of a day. */
+    public static final double WASTE_AN_HOUR = 0.1;
+
+    /** The least allowance that pays for a ping every {@link #PING_EVERY_US}. */
+    private static final double PINGS_UA = 6;
+
+    private static final long PING_EVERY_US = 20_000_000;
+
     private BatteryRation() {}
+
+    /** How often a device may be pinged while its path is slow. An allowance of zero sets no limit. */
+    public static long pingEveryUs(double allowanceUa) {
+        return allowanceUa > 0 ? (long) (PING_EVERY_US * Math.max(1, PINGS_UA / allowanceUa)) : PING_EVERY_US;
+    }
 }

@@ -281,11 +281,11 @@ final class Patience {
                 && account.mayListen();
     }
 
-    /** Its reports have long gone unanswered, and it would listen just the same if no offer rode on them. */
+    /** Its reports have gone unanswered, and it would listen just the same if it had no lock. */
     private boolean onlyRepeatsReports() {
         return state == State.REPORTING
                 && board.uptimeUs() - oldestLockUs >= SECOND
-                && memory.locks().stream().allMatch(lock -> lock.basis() instanceof Lock.Offered);
+                && (tries > 0 || memory.locks().stream().allMatch(lock -> lock.basis() instanceof Lock.Offered));
     }
 
     /** Whether it sleeps until it meets its outcome, and has no use for a call. */

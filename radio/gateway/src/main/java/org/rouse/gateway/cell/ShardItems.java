@@ -23,6 +23,10 @@ final class ShardItems {
 
     private static final long PROBE_LASTS_US = 7_000_000;
     private static final long JUST_HEARD_US = 1_000_000;
+
+    /** A vote at a call that is declined this late needs a call for its release, which its device may answer with the next. */
+    private static final long DEAR_READY_US = 200_000;
+
     private static final long MOST_BACKDATED_US = 1_000_000;
 
     private ShardItems() {}
@@ -84,12 +88,13 @@ final class ShardItems {
 
     private static void bookOffer(Peer peer, ShardItem release, long nowUs) {
         Part part = peer.parts.get(release.getRelease());
-        if (part == null || !part.wasOffered() || part.isOutcome()) {
+        if (part == null || part.isOutcome()) {
             return;
         }
-        if (release.getUnused()) {
-            peer.offerWaste.unused(nowUs - part.knownUs(), peer.path().hops(), nowUs);
-        } else {
+        long heldUs = nowUs - part.knownUs();
+        if (release.getUnused() && (part.wasOffered() || heldUs >= DEAR_READY_US)) {
+            peer.offerWaste.unused(heldUs, peer.path().hops(), nowUs);
+        } else if (part.wasOffered()) {
             peer.offerWaste.used();
         }
     }

@@ -201,7 +201,7 @@ final class Briefer {
         return new Brief(
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
-                offers && called && !isUnheard(),
+                offers && called && !isUnheard() && slowLogUs == 0,
                 !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
                         ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))

@@ -138,6 +138,7 @@ final class Contact {
         Uplink.Manner manner = new Uplink.Manner(false, false);
         long sampledUs = NEVER;
         boolean offers = false;
+        boolean unasked = false;
         long waitsUs = 0;
         for (Uplink item : items) {
             if (item instanceof Uplink.Manner said) {
@@ -156,6 +157,7 @@ final class Contact {
                 waitsUs = Math.max(waitsUs, 3_000L * brief().receiptMs());
             } else if (item instanceof Uplink.Vote vote && vote.answer().holdsLock()) {
                 offers |= vote.answer() == Uplink.Answer.OFFERED;
+                unasked |= vote.answer().isUnasked();
                 Part part = peer.part(vote.number());
                 // A repeat may be its last before it goes quiet.
                 boolean repeats = part != null && part.stage() != Part.Stage.ASKING;
@@ -169,7 +171,7 @@ final class Contact {
                 waitsUs = Brief.AFTER_CALL_MS * 1_000L;
             }
         }
-        if (offers) {
+        if (unasked) {
             briefer.offered(nowUs);
         }
         if (manner.asleep()) {

@@ -11,25 +11,18 @@ import org.rouse.messages.Figures;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Booked;
+import org.rouse.shard.proto.Finding;
 import org.rouse.tuples.BatteryRation;
 
 /**
  * What one device has spent, and on whom. Amounts are in days of its allowance, and times are on the steady clock.
  *
- * <p>The device reports its level. Waste is estimated here, since a device cannot tell a read that committed from one that
- * did not. Only a cause that keeps failing waits, and only for its own waste or for its turn among others that still fail.
+ * <p>The device reports its level. It cannot tell a read that committed from one that did not, so failed rounds are priced here.
+ * Each cause has a {@link Breaker}.
  */
 final class Ration {
     private static final double DAY_US = 86_400e6;
     private static final long QUIET_US = 60_000_000;
-
-    /** So much may be wasted at once, and as much again in each hour. */
-    private static final double WASTE = 0.1;
-
-    /** What hasty rounds may use of that. The rest is for failures that no care prevents, and only those are paced. */
-    private static final double WASTE_ON_HASTE = WASTE / 2;
-
-    private static final double US_TO_DRAIN_A_DAY = DAY_US / 24 / WASTE;
 
     /** The pause after a firing doubles with each such rise of the level, which so settles wherever parts cost more. */
     private static final double DOUBLES_EVERY = 0.02;
@@ -48,12 +41,7 @@ final class Ration {
     private static final double AWAKE_UC_A_MS = 6;
 
     /** Parts that were under way together, and fail this soon after the first of them, have shared their frames. */
-    private static final long TOGETHER_US = 100_000;
-
-    private static final int KEEPS_FAILING = 4;
-
-    /** Failures say nothing of a try that has this many times as long as any of them had. */
-    private static final double MORE_TIME = 1.5;
+    static final long TOGETHER_US = 100_000;
 
     /** No exchange with a device costs it less. */
     private static final double LEAST_PART_UC = Figures.PART_UC / 4;
@@ -78,23 +66,8 @@ final class Ration {
         /** Its newest transactions that have failed a round here, and what each has wasted unless it commits. */
         final Map<TxnId, Double> underWay = new LinkedHashMap<>(2);
 
-        /** Since its last commit, and those of them that are held against it. Parts that fail together count once. */
-        int failures;
-
-        int counted;
-
-        /** As of its last failure. */
-        double waste;
-
-        double lastWasted;
-        long mostTimeUs;
-        boolean inherited;
-        long failedUs = LONG_AGO;
-        long countedUs = LONG_AGO;
+        Breaker breaker = new Breaker();
         long wantedUs = LONG_AGO;
-
-        /** Until then it is taken to be waiting for a try. */
-        long waitsUntilUs = LONG_AGO;
 
         /** It is urgent, came after a quiet minute, and has yet to commit. */
         boolean owed;
@@ -104,14 +77,6 @@ final class Ration {
 
         Cause(boolean urgent) {
             this.urgent = urgent;
-        }
-
-        double wasteAt(long nowUs) {
-            return Math.max(0, waste - (nowUs - failedUs) / US_TO_DRAIN_A_DAY);
-        }
-
-        boolean keepsFailing() {
-            return counted >= KEEPS_FAILING || (counted > 0 && failures >= KEEPS_FAILING && waste > WASTE);
         }
     }
 
@@ -131,6 +96,9 @@ final class Ration {
     private double loggedCommands;
     private boolean hasUnloggedWaste;
 
+    /** Readers that share a kept vote ask for no part, and only the meter shows what its renewals cost. */
+    private boolean roseSinceACommit;
+
     private double waste;
     private long settledUs;
     private long failedUs = LONG_AGO;
@@ -148,12 +116,14 @@ final class Ration {
         level = Math.max(0, level - BatteryRation.FALL * days);
         urgentShare = Math.max(0, urgentShare - BatteryRation.FALL * days);
         commands = Math.max(0, commands - BatteryRation.FALL * days);
-        waste = Math.max(0, waste - 24 * WASTE * days);
+        waste = Math.max(0, waste - 24 * BatteryRation.WASTE_AN_HOUR * days);
         return this;
     }
 
     void heard(Spending spending) {
+        double before = level;
         level = Math.min(Integer.toUnsignedLong(spending.getLevel()) / 1000.0, BatteryRation.MUTE);
+        roseSinceACommit |= level > before;
         commands = Math.min(commands, level);
     }
 
@@ -167,15 +137,8 @@ final class Ration {
         ration.loggedCommands = booked.getCommands();
         for (Booked.Failing failing : booked.getFailingList()) {
             Cause cause = new Cause(failing.getUrgent());
-            cause.failures = failing.getFailures();
-            cause.counted = failing.getCounted();
-            cause.waste = failing.getWaste();
-            cause.lastWasted = failing.getLastWasted();
-            cause.mostTimeUs = failing.getMostTimeUs();
-            cause.failedUs = failing.getFailedSteadyUs() - aheadUs;
-            cause.inherited = true;
-            cause.wantedUs = cause.failedUs;
-            cause.waitsUntilUs = cause.failedUs + QUIET_US;
+            cause.breaker = Breaker.of(failing, aheadUs);
+            cause.wantedUs = failing.getFailedSteadyUs() - aheadUs;
             ration.causes.put(failing.getCause(), cause);
         }
         return ration;
@@ -191,16 +154,11 @@ final class Ration {
         loggedCommands = commands;
         List<Booked.Failing> failing = new ArrayList<>();
         causes.forEach((key, cause) -> {
-            if (cause.failures > 0) {
-                failing.add(Booked.Failing.newBuilder()
+            if (cause.breaker.hasFailed()) {
+                failing.add(cause.breaker
+                        .book()
                         .setCause(key)
                         .setUrgent(cause.urgent)
-                        .setFailures(cause.failures)
-                        .setCounted(cause.counted)
-                        .setWaste(cause.waste)
-                        .setLastWasted(cause.lastWasted)
-                        .setFailedSteadyUs(cause.failedUs)
-                        .setMostTimeUs(cause.mostTimeUs)
                         .build());
             }
         });
@@ -209,12 +167,6 @@ final class Ration {
                 .setWaste(waste)
                 .setCommands(commands)
                 .addAllFailing(failing.subList(Math.max(0, failing.size() - MOST_LOGGED_CAUSES), failing.size()));
-    }
-
-    /** Zero unless the cause failed so many times under earlier leaders, and has not been tried since. */
-    double inheritedWaste(Spender spender, int leastFailures) {
-        Cause cause = causes.get(spender.cause());
-        return cause == null || !cause.inherited || cause.failures < leastFailures ? 0 : cause.wasteAt(settledUs);
     }
 
     /** The device will not take another part. */
@@ -227,8 +179,8 @@ final class Ration {
         return Math.max(FAILED_PART_UC + AWAKE_UC_A_MS * listening.awakeMs(tookUs / 1000.0), LEAST_FAILED_UC);
     }
 
-    /** Gives what it has booked. Parts that fail together have shared their listening. */
-    double failed(Spender spender, TxnId txn, long tookUs, Listening listening, double earlierUc, boolean counts) {
+    /** Parts that fail together have shared their listening. */
+    void failed(Spender spender, TxnId txn, long tookUs, Listening listening, double earlierUc) {
         boolean together = settledUs - firstTogetherUs < TOGETHER_US && tookUs > settledUs - failedUs;
         firstTogetherUs = together ? firstTogetherUs : settledUs;
         long ownUs = Math.min(tookUs, settledUs - failedUs);
@@ -236,38 +188,36 @@ final class Ration {
         double partUc = together ? AWAKE_UC_A_MS * listening.awakeMs(ownUs / 1000.0) : partUc(ownUs, listening);
         double cost = (earlierUc + partUc) / dayUc;
         Cause cause = reached(spender);
-        if (settledUs - cause.countedUs >= TOGETHER_US || cause.failures == 0) {
-            cause.countedUs = settledUs;
-            cause.failures++;
-            cause.counted += counts ? 1 : 0;
-        }
-        cause.waste = Math.min(cause.wasteAt(settledUs) + cost, 1);
-        cause.lastWasted = cause.underWay.merge(txn, cost, Double::sum);
-        cause.failedUs = settledUs;
-        cause.inherited = false;
-        cause.mostTimeUs = Math.max(cause.mostTimeUs, spender.timeUs());
-        cause.waitsUntilUs = settledUs + QUIET_US;
+        cause.breaker.failed(settledUs, cost, spender.timeUs(), waste);
+        cause.underWay.merge(txn, cost, Double::sum);
         if (cause.underWay.size() > MOST_UNDER_WAY) {
             cause.underWay.remove(cause.underWay.keySet().iterator().next());
         }
+        waste(cost);
+    }
+
+    /** A ping costs no more than the least part. */
+    void pinged() {
+        waste(FAILED_PART_UC / dayUc);
+    }
+
+    private void waste(double cost) {
         waste = Math.min(waste + cost, 1);
         hasUnloggedWaste |= waste >= LEAST_LOGGED_WASTE;
-        return cost;
     }
 
     /** The earlier rounds of a transaction that commits were work, not waste. */
     void committed(Spender spender, TxnId txn, boolean paid) {
         Cause cause = reached(spender);
         double refund = requireNonNullElse(cause.underWay.remove(txn), 0.0);
-        hasUnloggedWaste |= cause.failures > 0 && waste >= LEAST_LOGGED_WASTE;
+        hasUnloggedWaste |= cause.breaker.hasFailed() && waste >= LEAST_LOGGED_WASTE;
         waste = Math.max(0, waste - refund);
-        cause.waste = Math.max(0, cause.waste - refund);
-        cause.failures = 0;
-        cause.counted = 0;
-        cause.mostTimeUs = 0;
+        cause.breaker = cause.breaker.committed(waste);
         cause.owed = false;
         cause.turnUs = NO_TURN;
-        if (paid && spender.onReadings()) {
+        boolean cost = paid || roseSinceACommit;
+        roseSinceACommit = false;
+        if (cost && spender.onReadings()) {
             paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(levelForReadings());
             if (spender.urgent() && level >= BatteryRation.SLOWED) {
                 urgentShare = Math.min(urgentShare + DEAREST_PART * Figures.PART_UC / dayUc, 1);
@@ -294,29 +244,32 @@ final class Ration {
                 spender.onReadings() && levelForReadings() >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
         double limit = spender.urgent() ? BatteryRation.RESERVE_SPENT : BatteryRation.SPENT;
         long spentUs = owed ? 0 : (long) ((level - limit) / BatteryRation.FALL * DAY_US);
-        long pacedUs = cause == null || spender.timeUs() > MORE_TIME * cause.mostTimeUs ? 0 : pacedUs(cause);
-        long waitUs = Math.max(spentUs, Math.max(slowedUs, pacedUs));
+        long waitUs = Math.max(spentUs, slowedUs);
         if (waitUs <= 0) {
             return Rations.Ruling.GO;
         }
         Cause held = wanted(spender);
         held.turnUs = spender.onReadings() ? turnUs : NO_TURN;
-        held.waitsUntilUs = settledUs + QUIET_US + (txn == null ? waitUs : 0);
         return new Rations.Ruling(waitUs, spentUs > 0 && !spender.onReadings());
     }
 
-    boolean affordsHaste(Spender spender) {
+    /** An urgent cause starts afresh after a quiet minute. */
+    boolean needsAProbe(Spender spender) {
         Cause cause = causes.get(spender.cause());
-        return waste <= WASTE_ON_HASTE || cause == null || cause.wasteAt(settledUs) == 0 || goesAtOnce(spender, cause);
+        if (cause == null) {
+            return false;
+        }
+        if (goesAtOnce(spender, cause)) {
+            cause.breaker = new Breaker();
+            return false;
+        }
+        return cause.breaker.needsAProbe(waste);
     }
 
-    boolean affordsExcuse(Spender spender) {
-        Cause cause = causes.get(spender.cause());
-        return cause == null || cause.wasteAt(settledUs) + cause.lastWasted <= WASTE;
-    }
-
-    boolean isWastedOn() {
-        return waste > WASTE;
+    /** How long until the cause's breaker lets a round through. */
+    long openForUs(Spender spender, Finding finding) {
+        Cause cause = wanted(spender);
+        return cause.breaker.waitUs(settledUs, spender, finding, waste, sharers(cause));
     }
 
     boolean isIdle() {
@@ -331,24 +284,18 @@ final class Ration {
         return level - Math.min(commands, MOST_EXCUSED);
     }
 
-    /** Those that still keep failing take turns, and leave what may be wasted to the urgent ones. */
-    private long pacedUs(Cause cause) {
-        if (!cause.keepsFailing() || !isWastedOn()) {
-            return 0;
-        }
-        double excess = waste - WASTE;
-        int turns = 1;
+    /** Causes whose breakers are open take turns while they are wanted, and leave what may be wasted to the urgent ones. */
+    private int sharers(Cause cause) {
+        int sharers = 1;
         for (Cause other : causes.values()) {
-            if (other != cause && other.keepsFailing() && other.waitsUntilUs > settledUs) {
+            if (other != cause && other.breaker.isOpen(waste) && settledUs - other.wantedUs < QUIET_US) {
                 if (other.urgent && !cause.urgent) {
-                    return (long) (excess * US_TO_DRAIN_A_DAY);
+                    return MOST_CAUSES;
                 }
-                turns += other.urgent == cause.urgent ? 1 : 0;
+                sharers += other.urgent == cause.urgent ? 1 : 0;
             }
         }
-        double untilItsTurn = turns * cause.lastWasted - (settledUs - cause.failedUs) / US_TO_DRAIN_A_DAY;
-        double own = Math.max(cause.wasteAt(settledUs) - WASTE, untilItsTurn);
-        return (long) (Math.min(excess, own) * US_TO_DRAIN_A_DAY);
+        return sharers;
     }
 
     private long pauseUs(double atLevel) {

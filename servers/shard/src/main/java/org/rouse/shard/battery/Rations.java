@@ -16,12 +16,13 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Booked;
+import org.rouse.shard.proto.Finding;
 
 /**
  * Decides which attempts may reach this building's devices. The allowance rations waste, not work:
  *
  * <pre>
- * attempts that fail        are paced, once they have wasted a tenth of a day's allowance
+ * attempts that fail        open their rule's {@link Breaker}
  * rules on readings         are slowed, as the device's level nears two days
  * events and commands       end with "budget", as it nears three
  * </pre>
@@ -111,23 +112,21 @@ public final class Rations {
     }
 
     /**
-     * A round that reached the device so long ago has let it go. Gives what that has wasted, in days of its allowance.
+     * A round that reached the device so long ago has let it go.
      *
      * @param earlierUc the {@link #partUc} of the parts that this one took the place of within the round
-     * @param counts whether it is held against its cause, which it is not while something else bounds such failures
      */
-    public double failed(
-            DeviceSpec device,
-            Spender spender,
-            TxnId txn,
-            long tookUs,
-            Listening listening,
-            double earlierUc,
-            boolean counts) {
+    public void failed(
+            DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening, double earlierUc) {
         Ration ration = open(device);
-        double cost = ration.failed(spender, txn, tookUs, listening, earlierUc, counts);
+        ration.failed(spender, txn, tookUs, listening, earlierUc);
         noteNews(device, ration);
-        return cost;
+    }
+
+    public void pinged(DeviceSpec device) {
+        Ration ration = open(device);
+        ration.pinged();
+        noteNews(device, ration);
     }
 
     /** What a part costs a device that holds it for so long. */
@@ -135,28 +134,15 @@ public final class Rations {
         return Ration.partUc(tookUs, listening);
     }
 
-    /** What the cause wasted on it under earlier leaders. Zero unless it failed so often, and has not been tried since. */
-    public double inheritedWaste(DeviceSpec device, Spender spender, int leastFailures) {
+    /** Whether the cause's breaker is open or half open at the device. */
+    public boolean needsAProbe(DeviceSpec device, Spender spender) {
         Ration ration = find(device);
-        return ration == null ? 0 : ration.inheritedWaste(spender, leastFailures);
+        return ration != null && ration.needsAProbe(spender);
     }
 
-    /** Whether it may be woken for a round that its home has not done all it can to keep from failing. */
-    public boolean affordsHaste(DeviceSpec device, Spender spender) {
-        Ration ration = find(device);
-        return ration == null || ration.affordsHaste(spender);
-    }
-
-    /** Whether the cause has wasted so little on it that a failure which another shard excuses may be excused here too. */
-    public boolean affordsExcuse(DeviceSpec device, Spender spender) {
-        Ration ration = find(device);
-        return ration == null || ration.affordsExcuse(spender);
-    }
-
-    /** Whether all causes together have wasted as much on it as may be wasted at once. */
-    public boolean isWastedOn(DeviceSpec device) {
-        Ration ration = find(device);
-        return ration != null && ration.isWastedOn();
+    /** How long until that breaker lets a round through, if probes go on finding the same. */
+    public long openForUs(DeviceSpec device, Spender spender, Finding finding) {
+        return open(device).openForUs(spender, finding);
     }
 
     /** {@code paid} is false if it only used a vote that the device had given for another. */

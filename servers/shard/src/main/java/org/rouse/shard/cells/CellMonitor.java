@@ -15,6 +15,9 @@ final class CellMonitor {
     /** A gateway learns of a new building within two seconds, and must then find its leader. */
     private static final long FIRST_HEARD_WITHIN_US = 5_000_000;
 
+    /** Two heartbeats in a row are then missing. */
+    private static final long STALLED_AFTER_US = 600_000;
+
     private static final int CROWDED_PERCENT = 75;
 
     private final Tenure tenure;
@@ -28,6 +31,7 @@ final class CellMonitor {
     /** When an outage last began or ended, or else when this leader began to listen. */
     private long changedUs;
 
+    private long stalledUs = Long.MIN_VALUE / 2;
     private int channelPercent;
     private int strain;
 
@@ -40,6 +44,7 @@ final class CellMonitor {
     }
 
     void heard(String server, FromGateway message) {
+        stalledUs = stalledUs();
         heardUs = tenure.steadyUs();
         gateway = server;
         channelPercent = Math.min(100, message.getChannelPercent());
@@ -64,6 +69,11 @@ final class CellMonitor {
         if (isOut()) {
             record(0);
         }
+    }
+
+    /** When its gateway's heartbeats were last overdue. */
+    long stalledUs() {
+        return tenure.steadyUs() - heardUs >= STALLED_AFTER_US ? tenure.steadyUs() : stalledUs;
     }
 
     boolean isCrowded() {

@@ -258,6 +258,12 @@ public final class Cells {
         return cell == null ? 0 : cell.monitor.strain();
     }
 
+    /** When its gateway was last seen to stand still, on the steady clock. */
+    public long stalledUs(String name) {
+        CellSession cell = cells.get(name);
+        return cell == null ? Long.MIN_VALUE / 2 : cell.monitor.stalledUs();
+    }
+
     /** Whether its channel has little room, or its gateway little time. */
     public boolean isCrowded(String name) {
         CellSession cell = cells.get(name);

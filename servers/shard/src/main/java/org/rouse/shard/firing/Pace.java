@@ -195,7 +195,8 @@ final class Pace {
         return length;
     }
 
-    void aborted(Decision decision, boolean reachedDevices) {
+    /** The releases of a {@code wide} rule fill the channel for a while, and would make its next round late too. */
+    void aborted(Decision decision, boolean reachedDevices, boolean wide) {
         long doubledUs = FIRST_PAUSE_US << Math.min(failures++, 20);
         long tookUs = tenure.steadyUs() - startedUs;
         if (pause != null) {
@@ -209,7 +210,7 @@ final class Pace {
             pauseUntilNews(decision.getBag(), jittered(LONGEST_PAUSE_AFTER_RADIO_US), pauseUs);
         } else {
             // Attempts that ran out of time together have crowded the channel, and must not all come back together.
-            long spreadUs = priority == Priority.SAFETY ? doubledUs : Math.max(doubledUs, tookUs / 2);
+            long spreadUs = priority == Priority.SAFETY && !wide ? doubledUs : Math.max(doubledUs, tookUs / 2);
             pauseFor(jittered(Math.min(spreadUs, LONGEST_PAUSE_AFTER_RADIO_US)));
         }
     }

@@ -31,6 +31,7 @@ import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
@@ -401,7 +402,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             firings.committed(decision, pace.committed(transaction.reachedDevices()), count);
         } else if (decision != null) {
             choice.aborted(decision);
-            pace.aborted(decision, transaction.reachedDevices());
+            pace.aborted(decision, transaction.reachedDevices(), bags.size() >= WideRounds.FEWEST_DEVICES);
         }
         firings.review(this);
     }

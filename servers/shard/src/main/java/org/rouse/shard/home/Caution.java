@@ -19,7 +19,7 @@ final class Caution {
      */
     private boolean bindsAllEarly;
 
-    private boolean wary;
+    private boolean probes;
 
     /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
     private int differences;
@@ -40,12 +40,12 @@ final class Caution {
     }
 
     boolean bindsAllEarly() {
-        return bindsAllEarly || differences > 0 || !stillness.bags().isEmpty() || (wary && lateFailures.hasAny(work));
+        return bindsAllEarly || differences > 0 || !stillness.bags().isEmpty() || (probes && lateFailures.hasAny(work));
     }
 
-    /** A shard has said that the rule's rounds have wasted too much on one of its devices. */
-    boolean isWary() {
-        return wary;
+    /** Whether it has met an open breaker. Each round then begins with a probe. That of a late line is to bind it early. */
+    boolean probes() {
+        return probes;
     }
 
     /** Beginning again at once would then only spin. */
@@ -99,16 +99,8 @@ final class Caution {
         }
     }
 
-    void beWary() {
-        wary = true;
-    }
-
-    /** Whether being wary could make a difference to this round. */
-    boolean isHasty(Script script) {
-        return !wary
-                && !work.cause().getDecision().hasFollows()
-                && (script.early() < script.steps().size()
-                        || !script.otherBuildings().isEmpty());
+    void metAnOpenBreaker() {
+        probes = true;
     }
 
     void stopped(Script script, Progress why, int step, boolean hadAskedForVotes) {

@@ -37,6 +37,7 @@ import org.rouse.tuples.Value;
 public final class HomeTransaction {
     private static final long POLL_OTHER_SHARD_US = 50_000;
     private static final long POLL_DEVICE_US = 1_000_000;
+    private static final long POLL_BREAKER_US = 350_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
 
     final TxnId id;
@@ -277,8 +278,8 @@ public final class HomeTransaction {
 
     /** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
-        if (why.getAsksForCare()) {
-            caution.beWary();
+        if (why.getBreakerOpen()) {
+            caution.metAnOpenBreaker();
             nextCourse = course;
             endRound();
             start();
@@ -316,7 +317,9 @@ public final class HomeTransaction {
             backtracking.refuted(requireNonNull(round).refutation(step));
         }
         endRound();
-        long pollUs = script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
+        long pollUs = why.getStaysOpen()
+                ? POLL_BREAKER_US
+                : script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
             nextCourse = course;
             awaitTurnToSearch();

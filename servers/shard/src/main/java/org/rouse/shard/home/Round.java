@@ -3,6 +3,8 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,8 +28,8 @@ import org.rouse.shard.state.SpreadCommits;
  * One try at taking a transaction from nothing to its commit.
  *
  * <pre>
- * bind each early step -> rehearse late steps -> gather votes -> bind each late step -> decide
- *                ^-- in later rounds, sensors whose values go to actuators vote before the actions are bound
+ * [probe] -> bind each early step -> rehearse late steps -> gather votes -> bind each late step -> decide
+ *                           ^-- in later rounds, sensors whose values go to actuators vote before the actions are bound
  * </pre>
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
@@ -53,6 +55,9 @@ final class Round {
     /** It only finds out, by binding them, whether lines that cannot be rehearsed could be met. It meets and asks no device. */
     private final boolean dry;
 
+    /** The buildings that it has yet to probe. */
+    private final Iterator<String> unprobed;
+
     private int nextScouted;
     private int nextStep;
     private int nextRehearsal;
@@ -72,6 +77,9 @@ final class Round {
         shares = new Shares(home, transaction.id, number);
         values = new RoundValues(transaction.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
+        unprobed = transaction.caution.probes()
+                ? script.steps().stream().map(Script.Step::building).distinct().iterator()
+                : Collections.emptyIterator();
         scoutedEnd = home.meetings.wasInVain(transaction.work) ? script.scoutable() : 0;
         int steps = script.steps().size();
         if (transaction.caution.rehearsesAll()) {
@@ -144,6 +152,8 @@ final class Round {
                                     + " vote is fresh; check the coordinators' disks, links and load")
                             .build(),
                     -1);
+        } else if (unprobed.hasNext()) {
+            requests.probe(shares.open(unprobed.next()));
         } else if (nextScouted < scoutedEnd) {
             requests.scout(shares.open(script.steps().get(nextScouted).building()), nextScouted++);
         } else if (dry && nextStep < steps) {
@@ -185,8 +195,7 @@ final class Round {
         share.heard();
         boolean current = share.awaited && progress.getRequest() == share.request.getRequest();
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
-            share.stopped = progress;
-            stop(progress, current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
+            stop(requests.explained(progress), current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
         } else if (share.token() != 0 && share.token() != progress.getToken()) {
             stop(silence(building), -1);
         } else if (share.isOnFirst(progress)) {
@@ -254,6 +263,7 @@ final class Round {
 
     private void done(Share share, Progress progress) {
         share.done(resume);
+        requests.found(progress);
         if (share.isHome() && takes != null && share.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }

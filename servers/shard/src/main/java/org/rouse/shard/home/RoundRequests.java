@@ -11,6 +11,8 @@ import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.participant.SentLines;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.FailedRounds;
+import org.rouse.shard.proto.Finding;
+import org.rouse.shard.proto.Progress;
 
 /** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
 final class RoundRequests {
@@ -28,6 +30,9 @@ final class RoundRequests {
 
     /** Once the shards have checked those, their dead ends do what keeping the bags still did. */
     private boolean searching = true;
+
+    /** The answer to a probe that has the highest finding. */
+    private Progress probed = Progress.getDefaultInstance();
 
     RoundRequests(
             HomeTransaction transaction,
@@ -52,6 +57,33 @@ final class RoundRequests {
     void ask(Share share, int step, Advance.Goal goal) {
         share.ask(advance(share, step, goal).build(), step, lines(step));
         sendIfItMay(share, step);
+    }
+
+    /** Asks a shard about the culprit of the rule's last failed round. */
+    void probe(Share share) {
+        share.ask(
+                advance(share, -1, Advance.Goal.REHEARSE)
+                        .clearStills()
+                        .setProbe(true)
+                        .build(),
+                -1,
+                List.of());
+        share.send();
+    }
+
+    void found(Progress answer) {
+        probed = answer.getFindingValue() > probed.getFindingValue() ? answer : probed;
+    }
+
+    /** A breaker that stays open knows only its own device, so this puts the culprit in its place. */
+    Progress explained(Progress stop) {
+        return !stop.getStaysOpen() || probed.getFinding() != Finding.AILING
+                ? stop
+                : stop.toBuilder()
+                        .setReason(probed.getReason())
+                        .setBag(probed.getBag().isEmpty() ? stop.getBag() : probed.getBag())
+                        .setDetail(probed.getDetail() + ", so no device is woken until that ends")
+                        .build();
     }
 
     /** Rehearses a step without meeting any device for it, or pinning any reading. */
@@ -113,8 +145,9 @@ final class RoundRequests {
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
-                .setHasty(transaction.caution.isHasty(script))
-                .setWary(transaction.caution.isWary())
+                .setWouldProbe(!transaction.caution.probes())
+                .setProbed(transaction.caution.probes())
+                .setFinding(probed.getFinding())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
                 .addAllStills(searching ? transaction.stills() : List.of())

@@ -2,10 +2,8 @@ package org.rouse.shard.home;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
@@ -29,10 +27,6 @@ final class Share {
     int firstStep = -1;
 
     Progress progress = Progress.getDefaultInstance();
-
-    /** Its answer, if that was to stop the round. */
-    @Nullable
-    Progress stopped;
 
     /** What its early steps will take. */
     List<Op> takes = List.of();
@@ -150,16 +144,6 @@ final class Share {
         }
         sentUs = nowUs;
         return true;
-    }
-
-    /** What stopped its branch at one of its bags, or keeps it from a vote; or null. */
-    @Nullable
-    Progress trouble() {
-        Progress last = stopped != null ? stopped : progress;
-        boolean failed = last.getStatus() == Progress.Status.LOST
-                || last.getStatus() == Progress.Status.UNREADY
-                || (awaited && last.getReason() == Reason.UNREACHABLE);
-        return failed && !last.getBag().isEmpty() ? last : null;
     }
 
     boolean hasJustAskedToBind() {

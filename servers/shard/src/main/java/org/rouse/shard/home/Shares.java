@@ -70,22 +70,11 @@ final class Shares {
                         .build();
     }
 
-    /** The home's own branch ends first, since the others are told what it made of the failure. */
     void abort() {
-        Conclusion.Builder conclusion = Conclusion.newBuilder().setTxn(txn).setRound(round);
-        for (Share share : all()) {
-            Progress trouble = share.isHome() ? null : share.trouble();
-            if (trouble != null && !conclusion.getExcused()) {
-                conclusion.setFailedAt(trouble.getBag()).setExcused(trouble.getExcused());
-            }
+        Conclusion abort = Conclusion.newBuilder().setTxn(txn).setRound(round).build();
+        if (get(home.tenure.building()) != null) {
+            home.participant.conclude(abort);
         }
-        Share own = get(home.tenure.building());
-        if (own != null) {
-            home.participant.conclude(conclusion.build());
-            conclusion.setExcused(
-                    conclusion.getExcused() || home.participant.hasExcused(own.request.getCause(), txn, round));
-        }
-        Conclusion abort = conclusion.build();
         for (Share share : all()) {
             if (!share.isHome()) {
                 home.tenure

@@ -44,7 +44,6 @@ final class Binder {
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
-    private final Troubles troubles;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
 
@@ -66,9 +65,7 @@ final class Binder {
             Searches searches,
             AwaitedTuples awaited,
             StilledBags stilled,
-            InterlockGuard interlockGuard,
-            Troubles troubles) {
-        this.troubles = troubles;
+            InterlockGuard interlockGuard) {
         this.searches = searches;
         this.awaited = awaited;
         this.stilled = stilled;
@@ -259,9 +256,9 @@ final class Binder {
             return branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, behind, "the device is still reporting older readings");
         }
-        Progress trouble = troubles.objection(branch, devices.values());
-        if (trouble != null) {
-            return trouble;
+        Progress open = OpenBreakers.objection(tenure.rations(), branch, devices.values());
+        if (open != null) {
+            return open;
         }
         Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
         if (absence != null && absence.getPatienceMs() > 0) {

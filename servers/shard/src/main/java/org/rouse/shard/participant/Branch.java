@@ -65,6 +65,7 @@ final class Branch {
     @Nullable
     Advance following;
 
+    long beganUs;
     long requestedUs;
     /** What was left of its deadline when it came. */
     long timeUs;
@@ -114,12 +115,6 @@ final class Branch {
     /** The bag in which it had to make way for another, or fell with one. */
     @Nullable
     String gaveWayIn;
-
-    /** Its home has let it go, and does not hold that against its rule. */
-    boolean excused;
-
-    /** The bag at which its home says that the round failed, or empty. */
-    String failedAt = "";
 
     WideRounds.@Nullable Doubt doubt;
 

@@ -13,11 +13,11 @@ final class PartEndings {
     private final DeviceOrders orders;
     private final Reach reach;
     private final SharedVotes sharing;
-    private final Troubles troubles;
+    private final Culprits culprits;
 
     PartEndings(
-            Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing, Troubles troubles) {
-        this.troubles = troubles;
+            Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing, Culprits culprits) {
+        this.culprits = culprits;
         this.tenure = tenure;
         this.claims = claims;
         this.orders = orders;
@@ -27,16 +27,12 @@ final class PartEndings {
 
     /** Comes before the branch's parts {@link #end}. */
     void charge(Branch branch, boolean commit) {
-        troubles.ending(branch, commit, counts -> {
-            double most = 0;
-            for (BagClaim claim : branch.claims.values()) {
-                NumberedPart part = claim.part;
-                if (part != null && part.wasAsked()) {
-                    most = Math.max(most, charge(claim, part, commit, counts));
-                }
+        culprits.ending(branch, commit);
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.part != null && claim.wasAsked()) {
+                charge(claim, claim.part, commit);
             }
-            return most;
-        });
+        }
     }
 
     void end(BagClaim claim, boolean commit) {
@@ -57,7 +53,7 @@ final class PartEndings {
     }
 
     /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
-    private double charge(BagClaim claim, NumberedPart part, boolean commit, boolean counts) {
+    private void charge(BagClaim claim, NumberedPart part, boolean commit) {
         if (!part.hasAnswered()) {
             reach.unanswered(part);
         }
@@ -69,16 +65,14 @@ final class PartEndings {
             long tookUs = tenure.steadyUs()
                     - part.firstAskedUs
                     + tenure.log().commitUs().orElse(0);
-            return tenure.rations()
+            tenure.rations()
                     .failed(
                             part.device,
                             spender,
                             claim.branch.txn,
                             tookUs,
                             part.listening(claim.branch),
-                            claim.earlierPartsUc,
-                            counts);
+                            claim.earlierPartsUc);
         }
-        return 0;
     }
 }

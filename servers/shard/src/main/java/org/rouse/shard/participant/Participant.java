@@ -60,7 +60,7 @@ public final class Participant {
     private final Admission admission;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
-    private final Troubles troubles;
+    private final Culprits culprits;
     private final Ballots ballots;
     private final Devices devices;
     private final Sweeps sweeps;
@@ -81,23 +81,13 @@ public final class Participant {
         awaited = new AwaitedTuples(tenure, claims);
         stilled = new StilledBags(tenure);
         wideRounds = new WideRounds(tenure, cells);
-        troubles = new Troubles(tenure, cells);
+        culprits = new Culprits(tenure, cells, reach);
         ChainLimits chains = new ChainLimits();
         admission = new Admission(
                 tenure,
                 claims,
                 chains,
-                new Binder(
-                        tenure,
-                        claims,
-                        reach,
-                        backlogs,
-                        promises,
-                        searches,
-                        awaited,
-                        stilled,
-                        interlockGuard,
-                        troubles),
+                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, stilled, interlockGuard),
                 this::pursueGoal,
                 this::stop);
         SharedVotes sharing = new SharedVotes(tenure, claims, orders);
@@ -116,7 +106,7 @@ public final class Participant {
                 new Nameplates(tenure, cells),
                 this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
-        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, troubles);
+        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, culprits);
         endings = new BranchEndings(
                 tenure, claims, admission, chains, promises, holdGuard, searches, wideRounds, parts, news);
     }
@@ -186,6 +176,7 @@ public final class Participant {
                         "the shard of " + tenure.building() + " is halted or too busy"));
                 return;
             }
+            branch.beganUs = tenure.steadyUs();
             branch.timeUs = request.getLeftUs();
             branches.put(branch.txn, branch);
         }
@@ -274,11 +265,6 @@ public final class Participant {
         stilled.forget(txn);
     }
 
-    /** Whether this shard's own branch of the round has failed of a trouble that is not held against its rule. */
-    public boolean hasExcused(int cause, TxnId txn, int round) {
-        return troubles.hasExcused(cause, txn, round);
-    }
-
     public void conclude(Conclusion conclusion) {
         Branch branch = branches.get(conclusion.getTxn());
         boolean named = branch != null && branch.token == conclusion.getToken();
@@ -299,8 +285,6 @@ public final class Participant {
             awaited.forget(conclusion.getTxn());
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
-            branch.excused = conclusion.getExcused();
-            branch.failedAt = conclusion.getFailedAt();
             endings.abort(branch);
         }
     }
@@ -396,6 +380,9 @@ public final class Participant {
     private void reportDone(Branch branch) {
         Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
+        if (branch.request.getProbe()) {
+            culprits.probe(branch, done);
+        }
         if (branch.prepared) {
             done.addAllOps(holdGuard.noted(branch, branch.ops()))
                     .addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
@@ -448,13 +435,7 @@ public final class Participant {
     }
 
     private void tell(Progress progress) {
-        Branch lost = progress.getStatus() == Progress.Status.LOST ? branches.get(progress.getTxn()) : null;
-        boolean excused = lost != null && isForeign(lost.txn) && troubles.willExcuse(lost);
-        peers.send(
-                progress.getTxn().getHome(),
-                PeerMessage.newBuilder()
-                        .setProgress(
-                                excused ? progress.toBuilder().setExcused(true).build() : progress));
+        peers.send(progress.getTxn().getHome(), PeerMessage.newBuilder().setProgress(progress));
     }
 
     private final class News implements Ballots.Listener, BranchEndings.Listener {
@@ -484,7 +465,7 @@ public final class Participant {
 
         @Override
         public void read(String device, Entry reading) {
-            troubles.read(device, reading);
+            culprits.read(device, reading);
         }
 
         @Override

@@ -32,6 +32,7 @@ final class Reach {
     private final Map<String, Long> probed = new HashMap<>();
     private final Map<String, Long> answered = new HashMap<>();
     private final Unanswered unanswered = new Unanswered();
+    private final Pings pings = new Pings();
     private final WindowSearches searches = new WindowSearches();
 
     Reach(Tenure tenure, Cells cells, DeviceOrders orders) {
@@ -63,6 +64,31 @@ final class Reach {
         return wait == null ? null : wait.build();
     }
 
+    /** True if the device could not vote now. */
+    boolean seekIfAbsent(DeviceSpec device, Urgency urgency) {
+        boolean absent = absence(device) != null;
+        if (absent) {
+            pings.forget(device.getName());
+            probe(device, urgency);
+        }
+        return absent;
+    }
+
+    /** Whether it has answered a ping promptly since then. One without a wake-up receiver cannot be timed, and passes. */
+    boolean answersPromptly(DeviceSpec device, Urgency urgency, long sinceUs) {
+        Pings.Result result = device.getOnDemand() && !device.hasModbus()
+                ? pings.test(device, sinceUs, tenure.steadyUs())
+                : Pings.Result.PROMPT;
+        if (result == Pings.Result.DUE) {
+            probed.remove(device.getName());
+            tenure.rations().pinged(device);
+        }
+        if (result == Pings.Result.DUE || result == Pings.Result.AWAITED) {
+            probe(device, urgency);
+        }
+        return result == Pings.Result.PROMPT;
+    }
+
     /** Seeks the device, and returns true, if it listens only in its windows and is not attentive. */
     private boolean summon(DeviceSpec device, Urgency urgency) {
         return summon(device, urgency, ROUND_US);
@@ -92,6 +118,7 @@ final class Reach {
     }
 
     void heard(DeviceSpec device) {
+        pings.heard(device.getName(), tenure.steadyUs());
         searches.forget(device.getName());
         boolean doubted = unanswered.forget(device.getName());
         if (silentSince.remove(device.getName()) != null || doubted) {
@@ -121,6 +148,7 @@ final class Reach {
     /** A new gateway knows nothing of earlier probes and meetings. */
     void sessionOpened(DeviceSpec device) {
         attentiveUntil.remove(device.getName());
+        pings.forget(device.getName());
         searches.forget(device.getName());
         probed.remove(device.getName());
         tenure.log().afterCommit(() -> tenure.wakeups().signal(device.getName()));
@@ -134,6 +162,8 @@ final class Reach {
             silentSince.compute(to, (same, another) -> before.get(from));
             unanswered.forget(from);
             unanswered.forget(to);
+            pings.forget(from);
+            pings.forget(to);
             answered.remove(from);
             answered.remove(to);
         });

@@ -19,7 +19,7 @@ import org.rouse.shard.proto.Progress;
  */
 public final class WideRounds {
     /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
-    static final int FEWEST_DEVICES = 16;
+    public static final int FEWEST_DEVICES = 16;
 
     private static final long FAILURE_REMEMBERED_US = 30_000_000;
 

@@ -3,6 +3,7 @@ package org.rouse.simulation.soak;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.ClientAnswer;
@@ -83,40 +84,54 @@ final class Recovery {
                 .filter(answer -> answer.outcome() == Outcome.UNANSWERED)
                 .forEach(answer -> doubts.add("no-progress: the key " + answer.key() + " got no outcome"));
         site.rules().stream()
-                .filter(rule -> starves(rule, site, record))
+                .filter(rule -> keepsFailing(rule, record, attempt -> starved(attempt, record.energy())))
                 .forEach(rule ->
                         doubts.add("starved: " + rule.name() + " kept running out of time long after the last fault"));
+        site.rules().stream()
+                .filter(rule -> keepsFailing(rule, record, attempt -> heldBack(attempt, record.energy())))
+                .forEach(rule -> doubts.add(
+                        "held-back: " + rule.name() + " still waited for its breaker long after the last fault"));
         return doubts;
     }
 
-    /** Its last attempts, all in the calm, failed for want of a turn or of a device that has charge to spare. */
-    private static boolean starves(Rule rule, Site site, RunRecord record) {
+    /** Whether the rule's last attempts, all in the calm, failed in such a way. */
+    private static boolean keepsFailing(Rule rule, RunRecord record, Predicate<Attempt> way) {
         List<Attempt> late = record.transactions().stream()
                 .filter(attempt -> rule.name().equals(attempt.rule()))
                 .filter(attempt -> attempt.decidedUs() > record.run().endUs() - STARVING_US)
                 .toList();
-        return late.size() >= STARVING_ATTEMPTS
-                && late.stream()
-                        .allMatch(attempt -> "deadline".equals(attempt.reason())
-                                || ("unreachable".equals(attempt.reason()) && !isFrugal(site, attempt.bag())));
+        return late.size() >= STARVING_ATTEMPTS && late.stream().allMatch(way);
     }
 
-    private static boolean isFrugal(Site site, @Nullable String bag) {
-        SiteDevice device = bag == null ? null : site.device(bag);
-        return device != null && device.allowanceUa() < 1;
+    /** It lacked a turn, or a device that has charge to spare. */
+    static boolean starved(Attempt attempt, List<Energy> meters) {
+        return "deadline".equals(attempt.reason())
+                || ("unreachable".equals(attempt.reason()) && !shows(meters, attempt.bag(), Recovery::isSpent));
+    }
+
+    /** It was turned away for a battery on which the table would allow another round. */
+    static boolean heldBack(Attempt attempt, List<Energy> meters) {
+        return "budget".equals(attempt.reason())
+                && !shows(meters, attempt.bag(), meter -> hasSpent(meter, BatteryRation.WASTE_AN_HOUR));
+    }
+
+    private static boolean shows(List<Energy> meters, @Nullable String device, Predicate<Energy> state) {
+        return meters.stream().anyMatch(meter -> meter.device().equals(device) && state.test(meter));
     }
 
     /** A device that is deaf to wake calls looks unreachable. */
     private static boolean isSpent(ClientAnswer answer, SiteDevice device, RunRecord record) {
-        boolean spent =
-                record.energy().stream().anyMatch(energy -> energy.device().equals(device.name()) && isSpent(energy));
+        boolean spent = shows(record.energy(), device.name(), Recovery::isSpent);
         return spent && ("budget".equals(answer.reason()) || "unreachable".equals(answer.reason()));
     }
 
     /** Only transactions can use up a ration. Boots and outages are no excuse. */
     static boolean isSpent(Energy energy) {
-        return energy.extraUc() - energy.unavoidableUc() + BEFORE_ZERO_UC
-                > BatteryRation.SPENT * energy.allowanceUcADay();
+        return hasSpent(energy, BatteryRation.SPENT);
+    }
+
+    private static boolean hasSpent(Energy energy, double days) {
+        return energy.extraUc() - energy.unavoidableUc() + BEFORE_ZERO_UC > days * energy.allowanceUcADay();
     }
 
     private static String keyPrefix(String bag) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -142,7 +141,6 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
     void soDoesOneForAWholeHourAtARoundTripOfNearlyASecond() {
         followARestlessSensor(470, 3_600);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.verification.Verifier;
 
 /** A gateway runs for 3% of the time until 64 s. Each test plays several rhythms, so a change in the random streams only moves its failure. */
@@ -16,7 +15,6 @@ class StarvedGatewayTest {
     Path folder;
 
     @Test
-    @KnownBug(name = "starved-gateway-locks-a-rule-out", failsWith = "the commits once the gateway has recovered")
     void aRuleIsBackWithinTenSecondsOfItsRecovery() {
         for (int periodMs = 800; periodMs <= 1_600; periodMs += 50) {
             assertThat(starve(periodMs).commits("press"))
@@ -27,7 +25,6 @@ class StarvedGatewayTest {
     }
 
     @Test
-    @KnownBug(name = "starved-gateway-drains-devices", failsWith = "battery-bound")
     void itsDevicesKeepToTheBatteryTable() {
         for (int periodMs = 2_000; periodMs <= 4_000; periodMs += 500) {
             Played played = starve(periodMs);

@@ -3,12 +3,10 @@ package org.rouse.simulation.cases;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 
 class TinyAllowanceTest {
     /** The pause teaches the sensor to listen long for each receipt. Every seed that was tried fails. */
     @Test
-    @KnownBug(name = "tiny-allowance-is-overrun", failsWith = "battery-bound")
     void aLockedSensorThatReportsToADeadGatewayKeepsToItsAllowance(@TempDir Path folder) {
         for (long seed = 1; seed <= 6; seed++) {
             new Stage(folder)

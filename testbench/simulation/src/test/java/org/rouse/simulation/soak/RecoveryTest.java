@@ -2,8 +2,11 @@ package org.rouse.simulation.soak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.Attempt;
 import org.rouse.record.Energy;
+import org.rouse.record.Outcome;
 
 class RecoveryTest {
     private static final double DAY_UC = 518_400;
@@ -13,6 +16,26 @@ class RecoveryTest {
         assertThat(Recovery.isSpent(spent(2.7, 0))).isTrue();
         assertThat(Recovery.isSpent(spent(2, 0))).isFalse();
         assertThat(Recovery.isSpent(spent(5, 4))).isFalse();
+    }
+
+    @Test
+    void aRuleMayBeHeldBackOnlyForADeviceThatHasSpentAnHoursWaste() {
+        assertThat(Recovery.heldBack(aborted("budget"), List.of(spent(0.05, 0))))
+                .isTrue();
+        assertThat(Recovery.heldBack(aborted("budget"), List.of(spent(0.15, 0))))
+                .isFalse();
+    }
+
+    @Test
+    void aDeviceMayStayUnreachableOnlyOnceItsAccountIsEmpty() {
+        assertThat(Recovery.starved(aborted("unreachable"), List.of(spent(2, 0))))
+                .isTrue();
+        assertThat(Recovery.starved(aborted("unreachable"), List.of(spent(2.7, 0))))
+                .isFalse();
+    }
+
+    private static Attempt aborted(String reason) {
+        return new Attempt("a.1.1", "r", null, 0, 1, Outcome.ABORTED, reason, "a/fan", List.of(), null);
     }
 
     private static Energy spent(double days, double unavoidableDays) {

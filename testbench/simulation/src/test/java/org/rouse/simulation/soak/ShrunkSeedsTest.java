@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
@@ -20,7 +19,6 @@ class ShrunkSeedsTest {
     private static final int STREAMS = 80;
 
     @Test
-    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "no probe of b1/d7 committed")
     void aSensorOfTwoFightingRulesServesClientsUntilItsAccountIsEmpty() {
         for (long seed = 1; seed <= STREAMS; seed++) {
             Scenario scenario = load("budget-refuses-after-the-faults", seed);
@@ -31,7 +29,6 @@ class ShrunkSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "rule-is-not-tried-after-the-faults", failsWith = "no-match-forgotten")
     void aRuleWithAFrugalDeviceIsTriedOnceItsReadingIsSteady() {
         for (long seed = 1; seed <= STREAMS; seed++) {
             Scenario scenario = load("rule-is-not-tried-after-the-faults", seed);

@@ -1,0 +1,53 @@
+package org.rouse.shard.participant;
+
+import org.rouse.messages.proto.Reason;
+import org.rouse.tuples.Entry;
+
+/** A possible culprit of a failed round, which can be probed by itself. */
+abstract class Suspect {
+    /** With the time to notice it, a rule is then still tried within ten seconds. */
+    static final long LONGEST_CALM_US = 7_000_000;
+
+    private static final long FIRST_CALM_US = 2_000_000;
+
+    final Reason reason;
+
+    /** Empty for a gateway or a shard. */
+    final String bag;
+
+    final String why;
+
+    /** When it last showed a sign of trouble, on the steady clock. */
+    long signUs = Long.MIN_VALUE / 2;
+
+    Suspect(Reason reason, String bag, String why) {
+        this.reason = reason;
+        this.bag = bag;
+        this.why = why;
+    }
+
+    /** Looks for a new sign, and gives the time of the last. */
+    long probe(Branch branch) {
+        return signUs;
+    }
+
+    /** It has recovered after this long without a sign. That doubles with each recovery that has proved false. */
+    final long calmUs(int misled) {
+        return Math.min(firstCalmUs() << Math.min(misled, 8), LONGEST_CALM_US);
+    }
+
+    long firstCalmUs() {
+        return FIRST_CALM_US;
+    }
+
+    /** Whether the branch waits while the signs last. Their end is news in any case. */
+    boolean stops(Branch branch) {
+        return true;
+    }
+
+    /** Another branch has ended that had its bag. */
+    void used(Branch other) {}
+
+    /** Its device has reported a reading. */
+    void read(Entry reading) {}
+}

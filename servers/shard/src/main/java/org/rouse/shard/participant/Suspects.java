@@ -1,0 +1,261 @@
+package org.rouse.shard.participant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+
+/** Each kind of {@link Suspect}, and which of them a failed branch points to. */
+final class Suspects {
+    /** A leader whose messages wait so long is short of processor time. */
+    private static final long LATE_US = 150_000;
+
+    /** A round waits for the log two or three times, and a sensor's vote lasts two seconds. */
+    private static final long SLOW_LOG_US = 400_000;
+
+    private static final long RIVAL_CALM_US = 500_000;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Reach reach;
+
+    Suspects(Tenure tenure, Cells cells, Reach reach) {
+        this.tenure = tenure;
+        this.cells = cells;
+        this.reach = reach;
+    }
+
+    /** Machines come first, since they cost no battery to probe. {@code earlier} are those of the rule's failure before. */
+    List<Suspect> of(Branch branch, List<Suspect> earlier) {
+        List<Suspect> all = new ArrayList<>();
+        all.add(new Load("the log is slow", () -> logUs() >= SLOW_LOG_US, any -> false));
+        all.add(new Load(
+                "the shard of " + tenure.building() + " is short of processor time",
+                () -> tenure.lateness().worstUs() - 2 * logUs() >= LATE_US,
+                Suspects::canWaitForRoom));
+        branch.claims.values().stream()
+                .map(claim -> claim.device)
+                .filter(Objects::nonNull)
+                .map(DeviceSpec::getCell)
+                .distinct()
+                .forEach(cell -> {
+                    all.add(new Gateway(cell));
+                    all.add(new Load(
+                            "the gateway of " + cell + " is short of processor time",
+                            () -> cells.strain(cell) > 0,
+                            Suspects::canWaitForRoom));
+                });
+        Suspect named = named(branch, earlier);
+        if (named instanceof Device late) {
+            String cell = late.device.getCell();
+            all.add(new Load("the cell is too busy for votes", () -> cells.isCrowded(cell), Suspects::canWaitForRoom));
+        }
+        if (named != null) {
+            all.add(named);
+        }
+        return all;
+    }
+
+    private long logUs() {
+        return tenure.log().commitUs().orElse(0);
+    }
+
+    private static boolean canWaitForRoom(Branch branch) {
+        return !branch.spender().urgent();
+    }
+
+    private @Nullable Suspect named(Branch branch, List<Suspect> earlier) {
+        if (branch.gaveWayIn != null) {
+            return new Rival(branch.gaveWayIn, DeviceLines.level(branch.urgency));
+        }
+        Progress end = branch.end;
+        for (BagClaim claim : branch.claims.values()) {
+            boolean withdrew =
+                    end != null && end.getReason() == Reason.NOK && end.getBag().equals(claim.bag);
+            if (withdrew && claim.part != null && claim.part.foundNoFit && unwantedEventsLastUs(claim) > 0) {
+                return earlier.stream()
+                        .filter(known -> known instanceof Leftovers && known.bag.equals(claim.bag))
+                        .findAny()
+                        .orElseGet(() -> new Leftovers(claim));
+            }
+            if (claim.senses && (withdrew || claim.wasOutrun())) {
+                return new Restless(claim);
+            }
+        }
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.part != null && claim.awaitsVote()) {
+                return new Device(claim.part);
+            }
+        }
+        return null;
+    }
+
+    private static long unwantedEventsLastUs(BagClaim claim) {
+        DeviceSpec device = Objects.requireNonNull(claim.device);
+        return claim.effects.stream()
+                .filter(Effect.Absent.class::isInstance)
+                .map(effect -> device.getPoints(DeviceLines.point(device, effect)))
+                .filter(point -> point.getRole() == PointSpec.Role.EVENT)
+                .mapToLong(point -> 1000L * point.getExpiresMs())
+                .max()
+                .orElse(0);
+    }
+
+    /** A measure of load that the leader has at hand. */
+    private final class Load extends Suspect {
+        private final BooleanSupplier isHigh;
+        private final Predicate<Branch> stops;
+
+        Load(String why, BooleanSupplier isHigh, Predicate<Branch> stops) {
+            super(Reason.BUDGET, "", why);
+            this.isHigh = isHigh;
+            this.stops = stops;
+            signUs = isHigh.getAsBoolean() ? tenure.steadyUs() : signUs;
+        }
+
+        @Override
+        long probe(Branch branch) {
+            signUs = isHigh.getAsBoolean() ? tenure.steadyUs() : signUs;
+            return signUs;
+        }
+
+        @Override
+        boolean stops(Branch branch) {
+            return stops.test(branch);
+        }
+    }
+
+    /** A gateway's heartbeats pass through its loop, so a gap in them shows that it stood still. */
+    private final class Gateway extends Suspect {
+        private final String cell;
+
+        Gateway(String cell) {
+            super(Reason.UNREACHABLE, "", "the gateway of " + cell + " has been down or standing still");
+            this.cell = cell;
+        }
+
+        @Override
+        long probe(Branch branch) {
+            signUs = cells.isServed(cell) ? Math.max(signUs, cells.stalledUs(cell)) : tenure.steadyUs();
+            return signUs;
+        }
+    }
+
+    /** A device whose vote did not come. */
+    private final class Device extends Suspect {
+        private final DeviceSpec device;
+        private final long failedUs = tenure.steadyUs();
+        private boolean doubted;
+
+        Device(NumberedPart part) {
+            super(Reason.UNREACHABLE, part.device.getName(), "the device does not answer in time");
+            device = part.device;
+            doubted = failedUs - part.askedUs >= Pings.PROMPT_US;
+        }
+
+        @Override
+        long probe(Branch branch) {
+            // An edit may have given the name to another unit, or to none.
+            DeviceSpec present = tenure.plan().devices().get(bag);
+            if (present != null && reach.seekIfAbsent(present, branch.urgency)) {
+                signUs = tenure.steadyUs();
+                doubted = false;
+            } else if (present != null && doubted) {
+                // On a busy channel a ping would time the queue, and not the path.
+                doubted = !cells.isCrowded(present.getCell())
+                        && !reach.answersPromptly(present, branch.urgency, failedUs);
+                signUs = doubted ? tenure.steadyUs() : Math.max(signUs, failedUs);
+            }
+            return signUs;
+        }
+    }
+
+    /** The other users of a bag. One of the rule's own priority is a rival only while somebody has to give way. */
+    private final class Rival extends Suspect {
+        private final int level;
+
+        Rival(String bag, int level) {
+            super(Reason.BUDGET, bag, "it keeps having to give way here");
+            this.level = level;
+            signUs = tenure.steadyUs();
+        }
+
+        /** A round may fit between rivals that come no more often. */
+        @Override
+        long firstCalmUs() {
+            return RIVAL_CALM_US;
+        }
+
+        @Override
+        void used(Branch other) {
+            if (bag.equals(other.gaveWayIn) || DeviceLines.level(other.urgency) > level) {
+                signUs = tenure.steadyUs();
+            }
+        }
+    }
+
+    /** A sensor whose reading moves in and out of what was wanted, or moves at all if that was the very value. */
+    private final class Restless extends Suspect {
+        private final List<Effect> wanted;
+        private final boolean pins;
+        private @Nullable Tuple last;
+        private boolean lastFits = true;
+        private boolean comesInBatches;
+
+        Restless(BagClaim claim) {
+            super(Reason.NOK, claim.bag, "its reading changes faster than devices vote");
+            wanted = List.copyOf(claim.effects);
+            pins = claim.pins();
+            signUs = tenure.steadyUs();
+        }
+
+        /** A sensor that saves on its reports is silent for seconds, however restless it is. */
+        @Override
+        long firstCalmUs() {
+            return comesInBatches ? LONGEST_CALM_US : super.firstCalmUs();
+        }
+
+        @Override
+        void read(Entry reading) {
+            boolean fits = !Ballots.isBrokenBy(wanted, reading, true);
+            boolean concerns = !fits
+                    || wanted.stream()
+                            .anyMatch(
+                                    effect -> effect instanceof Effect.Read read && BagClaim.isOfPoint(read, reading));
+            if (concerns && !reading.tuple().equals(last)) {
+                if (pins || !fits || !lastFits) {
+                    comesInBatches |= last != null && signUs == tenure.steadyUs();
+                    signUs = tenure.steadyUs();
+                }
+                last = reading.tuple();
+                lastFits = fits;
+            }
+        }
+    }
+
+    /** Events that a shard has expired after a power cut of both, and that their device goes on timing. */
+    private final class Leftovers extends Suspect {
+        private final long endUs;
+
+        Leftovers(BagClaim claim) {
+            super(Reason.NOK, claim.bag, "the device still has events from before a power cut");
+            endUs = tenure.steadyUs() + unwantedEventsLastUs(claim);
+        }
+
+        @Override
+        long probe(Branch branch) {
+            return Math.min(endUs, tenure.steadyUs());
+        }
+    }
+}
