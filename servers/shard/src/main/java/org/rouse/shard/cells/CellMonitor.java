@@ -43,8 +43,8 @@ final class CellMonitor {
         changedUs = heardUs;
     }
 
-    void heard(String server, FromGateway message) {
-        stalledUs = stalledUs();
+    void heard(String server, FromGateway message, CellRest rest) {
+        stalledUs = stalledUs(rest);
         heardUs = tenure.steadyUs();
         gateway = server;
         channelPercent = Math.min(100, message.getChannelPercent());
@@ -72,8 +72,8 @@ final class CellMonitor {
     }
 
     /** When its gateway's heartbeats were last overdue. */
-    long stalledUs() {
-        return tenure.steadyUs() - heardUs >= STALLED_AFTER_US ? tenure.steadyUs() : stalledUs;
+    long stalledUs(CellRest rest) {
+        return rest.silentUs(heardUs, tenure.steadyUs()) >= STALLED_AFTER_US ? tenure.steadyUs() : stalledUs;
     }
 
     boolean isCrowded() {

@@ -51,7 +51,7 @@ final class CellSession {
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
-    private final CellRest rest;
+    final CellRest rest;
     private final Intake intake;
     private final Map<String, GatewayRation> rations = new HashMap<>();
     final CellMonitor monitor;
@@ -248,7 +248,7 @@ final class CellSession {
             }
             wireIsApart |= !isOwner && ownerLostRadio && canKeepWireApart();
             standbyRests &= isOwner;
-            monitor.heard(gateway, message);
+            monitor.heard(gateway, message, rest);
             heardUs = tenure.steadyUs();
             radioLost = message.getRadioLost();
             receive(main, gateway, message, ration, listener);

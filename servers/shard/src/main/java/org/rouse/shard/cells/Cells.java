@@ -261,7 +261,7 @@ public final class Cells {
     /** When its gateway was last seen to stand still, on the steady clock. */
     public long stalledUs(String name) {
         CellSession cell = cells.get(name);
-        return cell == null ? Long.MIN_VALUE / 2 : cell.monitor.stalledUs();
+        return cell == null ? Long.MIN_VALUE / 2 : cell.monitor.stalledUs(cell.rest);
     }
 
     /** Whether its channel has little room, or its gateway little time. */
