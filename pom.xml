@@ -35,6 +35,7 @@
     <module>testbench/hardware</module>
     <module>testbench/verification</module>
     <module>testbench/simulation</module>
+    <module>testbench/sequences</module>
     <module>testbench/launch</module>
     <module>tools/cli</module>
     <module>testbench/commands</module>
@@ -246,6 +247,11 @@
       <dependency>
         <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse.testbench</groupId>
+        <artifactId>rouse-sequences</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,5 +20,9 @@
       <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-launch</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-sequences</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,19 @@ public interface Loop {
 
     Timer after(long delayUs, Runnable task);
 
+    /**
+     * As {@link #after}, for a task that only looks whether anything is due. A loop that knows its whole world to be idle may put it
+     * off.
+     */
+    default Timer poll(long delayUs, Runnable task) {
+        return after(delayUs, task);
+    }
+
+    /** How long such a task may be made to wait, without the loop being late. */
+    default long longestPollUs(long delayUs) {
+        return delayUs;
+    }
+
     /** A task that waits for its time. */
     interface Timer {
         /** Does nothing if the task has run. */

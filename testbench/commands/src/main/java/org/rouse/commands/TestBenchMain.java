@@ -19,6 +19,7 @@ public final class TestBenchMain {
         Map<String, Class<?>> commands = new LinkedHashMap<>();
         commands.put("demo", DemoCommand.class);
         commands.putAll(Main.commands());
+        commands.put("test", TestCommand.class);
         commands.put("devices", DevicesCommand.class);
         commands.put("generate", GenerateCommand.class);
         commands.put("run", RunCommand.class);

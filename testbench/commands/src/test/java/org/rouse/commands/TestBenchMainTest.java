@@ -39,6 +39,25 @@ class TestBenchMainTest {
     }
 
     @Test
+    void aSitesTestsExitWithZeroIfAllPassOneIfAnyFailsAndTwoIfNoneRuns(@TempDir Path site) throws IOException {
+        for (String name : List.of("gateways.csv", "devices.csv", "points.csv")) {
+            Files.copy(Path.of("../../examples/hospital/lab-purge/site", name), site.resolve(name));
+        }
+        Files.writeString(
+                site.resolve("a.test"), "test \"calm\"\nexpect no alarm\nend\ntest \"loud\"\nexpect alarm\nend");
+        Path report = site.resolve("reports/junit.xml");
+
+        Ran all = rouse("test", site, "--junit", report);
+
+        assertThat(all.code()).isEqualTo(1);
+        assertThat(all.out()).contains("a.test:5: expect alarm, but no alarm is open", "1 test passed, 1 failed.");
+        assertThat(report).content().contains("failures=\"1\"");
+        assertThat(rouse("test", site, "--json").out()).contains("\"failed\":1");
+        assertThat(rouse("test", site, "--only", "calm").code()).isZero();
+        assertThat(rouse("test", site, "--only", "other").code()).isEqualTo(2);
+    }
+
+    @Test
     void everyCommandHasHelpAndThoseThatPrintAResultHaveJson() {
         for (String command : TestBenchMain.menu().commands().keySet()) {
             Ran help = rouse(command, "--help");

@@ -58,7 +58,8 @@ class ArchitectureTest {
             verification: scenario record
             simulation: coordinator modbus hardware verification
             launch: node client simulation
-            commands: cli launch
+            sequences: coordinator gateway hardware
+            commands: cli launch sequences
             """;
 
     static final Path ROOT = Path.of("../..");

@@ -35,9 +35,9 @@ final class SiteFolder {
             SiteFiles.SETTINGS,
             "site.yml",
             SiteFiles.SETTINGS);
-    /** Hidden files, editors' and file managers' leavings, notes, and what has been set aside by its name. */
+    /** Hidden files, editors' and file managers' leavings, notes, tests, and what has been set aside by its name. */
     private static final Pattern SET_ASIDE = Pattern.compile(
-            "(.*/)?([.#].*|__macosx/.*|thumbs\\.db|desktop\\.ini|readme[^/]*(?<!\\.rules))|.*(~|\\.(md|bak|orig|old|off|swp|tmp))");
+            "(.*/)?([.#].*|__macosx/.*|thumbs\\.db|desktop\\.ini|readme[^/]*(?<!\\.rules))|.*(~|\\.(md|test|bak|orig|old|off|swp|tmp))");
 
     private static final Pattern LOOKS_LIKE_RULES = Pattern.compile("rules(/.*)?|.*\\.rules?(\\.[^/]*)?");
 

@@ -80,10 +80,10 @@ public final class Ticker {
 
     private void arm() {
         long inUs = dueUs - tenure.steadyUs();
-        tenure.lateness().expectTick(inUs);
+        tenure.lateness().expectTick(tenure.loop().longestPollUs(inUs));
         timer.cancel();
         // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
         timer = tenure.loop()
-                .after(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
+                .poll(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
     }
 }

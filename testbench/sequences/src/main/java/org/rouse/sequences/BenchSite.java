@@ -1,0 +1,196 @@
+package org.rouse.sequences;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardCondition;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.rules.Fitness;
+import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.tuples.Tuple;
+
+/** The buildings of one test as they run, and all that a test can see of them. */
+final class BenchSite {
+    /** The plant has settled once nothing has happened for this long. */
+    private static final long QUIET_US = 200_000;
+
+    private static final long LONGEST_SETTLING_US = 2_000_000;
+    private static final long LONGEST_ANSWER_US = 60_000_000;
+
+    /** A shard has missed any dead device by then. */
+    private static final long MISSED_WITHIN_US = 1_800_000_000;
+
+    final SkippingClock clock;
+    final TestTimeline timeline;
+
+    /** Told of each decision, and whenever an output has moved. */
+    Consumer<Decision> onDecision = decision -> {};
+
+    Runnable onMove = () -> {};
+    long moves;
+    long commitsAndAlarms;
+
+    private final Map<String, BenchBuilding> buildings = new LinkedHashMap<>();
+    private final Map<String, BenchDevice> devices = new LinkedHashMap<>();
+    private final Set<BenchBuilding> changed = new LinkedHashSet<>();
+    private final Map<BenchBuilding, List<Alarm>> alarms = new LinkedHashMap<>();
+
+    /** When each dead device died, until its shard has noticed. */
+    private final Map<String, Long> unmissed = new HashMap<>();
+
+    BenchSite(SitePlans plans, Set<String> named, ZonedDateTime start) {
+        clock = new SkippingClock(
+                start, plans.minutes, () -> buildings.values().forEach(BenchBuilding::beat), this::awaitsADeath);
+        timeline = new TestTimeline(clock);
+        for (BuildingPlan plan : plans.around(named)) {
+            BenchBuilding building = new BenchBuilding(plan, this);
+            buildings.put(plan.getBuilding(), building);
+            for (DeviceSpec spec : plan.getDevicesList()) {
+                BenchChassis chassis =
+                        new BenchChassis(plans.setup(spec.getName()), clock, output -> moved(spec.getName(), output));
+                devices.put(spec.getName(), building.cell(spec.getCell()).add(spec, chassis));
+            }
+        }
+    }
+
+    void start() {
+        buildings.values().forEach(BenchBuilding::start);
+        settle();
+        devices.values().forEach(device -> device.run(BoardCondition.OK));
+        runUntil(SkippingClock.SECOND_US, () -> false);
+        devices.forEach((name, device) -> {
+            if (device.awaitsWelcome()) {
+                throw new IllegalStateException(name + " has not joined its shard");
+            }
+        });
+    }
+
+    BenchBuilding building(String name) {
+        return requireNonNull(buildings.get(name), name);
+    }
+
+    BenchDevice device(String name) {
+        return requireNonNull(devices.get(name), name);
+    }
+
+    /** @param condition null for a device without power */
+    void setCondition(String name, @Nullable BoardCondition condition) {
+        if (condition == null) {
+            unmissed.put(name, clock.nowUs());
+            device(name).die();
+        } else {
+            unmissed.remove(name);
+            device(name).run(condition);
+        }
+    }
+
+    List<Alarm> alarms() {
+        return alarms.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Asks whether it is done at first and after each change, and gives the last answer. */
+    boolean runUntil(long untilUs, BooleanSupplier isDone) {
+        while (true) {
+            long before = moves;
+            readAlarms();
+            if (isDone.getAsBoolean()) {
+                return true;
+            }
+            if (clock.nowUs() >= untilUs) {
+                return false;
+            }
+            clock.runUntil(untilUs, () -> !changed.isEmpty() || moves != before);
+        }
+    }
+
+    /** Lets the rules do all that they do at once. */
+    void settle() {
+        long latestUs = clock.nowUs() + LONGEST_SETTLING_US;
+        while (clock.nowUs() < Math.min(latestUs, clock.newsUs() + QUIET_US)) {
+            runUntil(clock.newsUs() + QUIET_US, () -> false);
+        }
+    }
+
+    ShardReply ask(BenchBuilding building, ShardRequest.Builder request) {
+        List<ShardReply> replies = new ArrayList<>(1);
+        building.shard.request(request.build(), replies::add);
+        clock.runUntil(clock.nowUs() + LONGEST_ANSWER_US, () -> !replies.isEmpty());
+        if (replies.isEmpty()) {
+            throw new IllegalStateException("a shard did not answer " + request);
+        }
+        return replies.get(0);
+    }
+
+    void changed(BenchBuilding building) {
+        changed.add(building);
+    }
+
+    void decided(Decision decision) {
+        if (decision.getOutcome() == Outcome.COMMITTED) {
+            clock.noteNews();
+            commitsAndAlarms += decision.hasRule() ? 1 : 0;
+        }
+        timeline.add(decision);
+        onDecision.accept(decision);
+    }
+
+    private void moved(String device, Tuple output) {
+        moves++;
+        clock.noteNews();
+        timeline.add("  " + device + " moves to " + output);
+        onMove.run();
+    }
+
+    private boolean awaitsADeath() {
+        unmissed.values().removeIf(diedUs -> clock.nowUs() - diedUs > MISSED_WITHIN_US);
+        return !unmissed.isEmpty();
+    }
+
+    private void readAlarms() {
+        List<BenchBuilding> stale = List.copyOf(changed);
+        changed.clear();
+        for (BenchBuilding building : stale) {
+            List<Alarm> open = ask(building, ShardRequest.newBuilder().setStatus(true))
+                    .getStatus()
+                    .getAlarmsList();
+            Set<String> known = alarms.getOrDefault(building, List.of()).stream()
+                    .map(BenchSite::raising)
+                    .collect(Collectors.toSet());
+            alarms.put(building, open);
+            for (Alarm alarm : open) {
+                if (!known.contains(raising(alarm))) {
+                    commitsAndAlarms++;
+                    clock.noteNews();
+                    timeline.add("  alarm " + TestTimeline.text(alarm));
+                }
+                if (alarm.getKind().equals(Fitness.SILENT.toString())) {
+                    unmissed.remove(alarm.getSubject());
+                }
+            }
+        }
+    }
+
+    /** Only a rule's own alarms differ by their texts. The others' texts may count the time. */
+    private static String raising(Alarm alarm) {
+        return alarm.getKind().equals(RaisedAlarms.KIND)
+                ? alarm.getCount() + " " + TestTimeline.text(alarm)
+                : alarm.getKind() + " " + alarm.getSubject();
+    }
+}
