@@ -49,6 +49,11 @@ final class CellRest {
         }
     }
 
+    /** A short stall shows only between brisk heartbeats. */
+    void noteProbe() {
+        workedUs = tenure.steadyUs();
+    }
+
     /** What a batch that is sent now allows. Zero means no rest. */
     int allowMs(boolean isCalm, boolean hasBackup) {
         if (!isCalm || tenure.steadyUs() - workedUs < BRISK_FOR_US) {

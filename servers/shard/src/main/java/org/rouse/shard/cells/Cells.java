@@ -258,10 +258,14 @@ public final class Cells {
         return cell == null ? 0 : cell.monitor.strain();
     }
 
-    /** When its gateway was last seen to stand still, on the steady clock. */
+    /** When its gateway was last seen to stand still, on the steady clock. Asking keeps the cell from resting. */
     public long stalledUs(String name) {
         CellSession cell = cells.get(name);
-        return cell == null ? Long.MIN_VALUE / 2 : cell.monitor.stalledUs(cell.rest);
+        if (cell == null) {
+            return Long.MIN_VALUE / 2;
+        }
+        cell.rest.noteProbe();
+        return cell.monitor.stalledUs(cell.rest);
     }
 
     /** Whether its channel has little room, or its gateway little time. */
