@@ -27,3 +27,10 @@ It is no shorter than what it replaces. What has gone is the excuses, the second
 ## Wide safety rules
 In rough seed 7100216 the votes of 154 dampers need about 4.3 s of 5. One round was late, and the next three began within 90 ms of the last, on a channel full of its releases, and failed too.
 A `safety` rule of 16 bags or more now pauses after such a failure as other rules do. The seed holds, but its first round no longer fails, so it does not show that the pause is enough.
+
+## Sweeps, and what is open
+- 300 ordinary seeds from 8810001 held, shortly before the last changes and without the check `held-back`.
+- Of 24 rough seeds from 8820001, three failed and were not traced: 8820006 and 8820023 with `slow-recovery`, and 8820008 with `shown-in-time`. Seed 8820023 fails without the breaker too.
+- In `storm` on seed 4401 the detector, three hops out, spent **0.45** of a day, where the target is 0.25. It spent 0.14 in the half hour of the dead damper, and 0.31 in the half hour of commits. The worst damper spent 0.22.
+  No breaker can lower the cost of work that commits.
+- A resting cell's heartbeats first passed for stalls, and once excused they hid real ones. A probe now keeps the cell brisk.

@@ -18,7 +18,7 @@ class DeadlineReasonTest {
         stage.actuators("b/fan").request(1_000, "hold", Priority.SAFETY, "hold b/fan (\"v\", 0)");
         for (String rule : List.of("press", "other")) {
             stage.eventLasting("a/" + rule, 3_600)
-                    .sample(3_000, "a/" + rule, 1, "")
+                    .sample(rule.equals("press") ? 3_000 : 3_013, "a/" + rule, 1, "")
                     .rules("""
                     rule %1$s
                     when
@@ -31,7 +31,8 @@ class DeadlineReasonTest {
                     """.formatted(rule));
         }
 
-        assertThat(stage.play(120).attempts("press"))
+        assertThat(stage.play(60).record().transactions())
+                .filteredOn(attempt -> attempt.rule() != null)
                 .extracting(attempt -> attempt.reason() + " " + attempt.bag())
                 .containsOnly("nok b/fan");
     }
