@@ -142,7 +142,7 @@ public final class Cells {
         } else if (us < watchDueUs - tenure.steadyUs()) {
             watchDueUs = tenure.steadyUs() + us;
             watch.cancel();
-            watch = tenure.loop().after(us, () -> {
+            watch = tenure.loop().poll(us, () -> {
                 watchDueUs = UNWATCHED_US;
                 tenure.agenda().runQuietly(this::watchResting);
             });
