@@ -1,4 +1,5 @@
 package org.rouse.commands;
+import java.lang.management.ManagementFactory;
 
 import java.nio.file.Path;
 import java.util.Locale;
@@ -23,13 +24,16 @@ public final class ShardBenchCommand implements Callable<Integer> {
             description = "Let the leader fall behind, as on a processor so many times slower than this one.")
     private double slowdown;
 
+    @Option(names = "--warm-laps", paramLabel = "N", description = "Begin that only after so many laps of ten seconds (1).")
+    private int warmLaps = 1;
+
     @Mixin
     private Output output;
 
     @Override
     public Integer call() {
-        new ShardBench(ScenarioFolder.load(folder), System::nanoTime)
-                .play(slowdown, lap -> output.result(lap, () -> text(lap)));
+        new ShardBench(ScenarioFolder.load(folder), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime)
+                .play(warmLaps, slowdown, lap -> output.result(lap, () -> text(lap)));
         return 0;
     }
 

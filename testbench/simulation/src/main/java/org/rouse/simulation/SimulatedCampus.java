@@ -214,6 +214,22 @@ public final class SimulatedCampus implements Cluster {
         fault(target, name, action, begins);
     }
 
+    /** Leaves a node only so much of a core for its {@link ProcessorCost}, or ends that. The record shows it as slow. */
+    public void starve(String node, double cores, boolean begins) {
+        boolean isCoordinator = coordinators.containsKey(node);
+        note(isCoordinator ? FaultLine.Target.COORDINATOR : FaultLine.Target.GATEWAY, node, "slow", begins);
+        machine(node).setCores(begins ? cores : Double.POSITIVE_INFINITY);
+    }
+
+    /** The processor time that the node has been charged since it last started. */
+    public long processorUs(String node) {
+        return machine(node).process().chargedUs();
+    }
+
+    private SimulatedNode machine(String node) {
+        return coordinators.containsKey(node) ? named(coordinators, node) : named(gateways, node);
+    }
+
     /** Asks some coordinator to change the site. The answer may never come. */
     public CompletableFuture<InstalledSite> apply(SiteFiles files) {
         return client.apply(files);

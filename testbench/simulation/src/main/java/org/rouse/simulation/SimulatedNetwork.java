@@ -146,6 +146,7 @@ public final class SimulatedNetwork {
 
         @Override
         public void send(String node, String mailbox, byte[] message) {
+            process.chargeMessage(message.length);
             Endpoint to = endpoints.get(node);
             if (process.isDead() || to == null || to.process.isDead() || !carries(name, node)) {
                 return;
@@ -197,6 +198,7 @@ public final class SimulatedNetwork {
         }
 
         private void receive(String from, String mailbox, byte[] message) {
+            process.chargeMessage(message.length);
             Receiver receiver = mailboxes.get(mailbox);
             if (receiver != null) {
                 receiver.receive(from, message);

@@ -9,18 +9,21 @@ abstract class SimulatedNode {
     final String name;
     final VirtualClock clock;
     private final SimulatedNetwork network;
+    private final ProcessorCost cost;
     private SimulatedProcess process;
     private int kills = 1;
     private int lives;
     private boolean paused;
     private boolean slow;
+    private double cores = Double.POSITIVE_INFINITY;
 
     /** It is down until {@link #revive}. */
     SimulatedNode(String name, VirtualClock clock, SimulatedNetwork network) {
         this.name = name;
         this.clock = clock;
         this.network = network;
-        this.process = new SimulatedProcess(clock);
+        this.cost = Transport.isCoordinator(name) ? ProcessorCost.COORDINATOR : ProcessorCost.GATEWAY;
+ this.process = new SimulatedProcess(clock, cost);
         process.kill();
     }
 
@@ -43,10 +46,11 @@ abstract class SimulatedNode {
 
     final void revive() {
         if (kills > 0 && --kills == 0) {
-            SimulatedProcess next = new SimulatedProcess(clock);
+            SimulatedProcess next = new SimulatedProcess(clock, cost);
             int life = name.hashCode() * 7_919 + ++lives;
             next.setPaused(paused);
             next.setSlow(slow);
+next.setCores(cores);
             next.execute(() -> boot(next, Mesh.over(network.connect(name, next), next, life)));
             process = next;
         }
@@ -60,6 +64,11 @@ abstract class SimulatedNode {
     final void setSlow(boolean slowed) {
         slow = slowed;
         process.setSlow(slowed);
+    }
+
+    final void setCores(double newCores) {
+        cores = newCores;
+        process.setCores(newCores);
     }
 
     final boolean isReachable() {

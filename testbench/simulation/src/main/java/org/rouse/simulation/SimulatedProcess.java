@@ -10,28 +10,38 @@ import org.rouse.simulation.play.Slowness;
  * One life of a node, as a loop on the shared clock. Once it is killed nothing of it runs again. While it is paused,
  * what falls due waits, and then runs in order.
  *
- * <p>A task takes no time, unless the process is slow. Then it runs only in its share of each period, and gets through only
- * so many tasks in that share.
+ * <p>Its work is charged at its {@link ProcessorCost}. That takes no time on the clock while it has cores to spare. One that is starved has only
+ * some share of a core, and one that is slow has two cores for a part of each period. Their tasks wait until the earlier ones are paid for.
  */
 final class SimulatedProcess implements Loop {
     /** Stands for the socket buffers of a stopped process. */
     private static final int MOST_WAITING = 100_000;
 
-    /** About what a coordinator with two busy cores takes for a task at the campus peak. */
-    private static final long SLOW_TASK_US = 20;
+
+    private static final double CORES_WHILE_SLOW = 2;
+    private static final int TASKS_BETWEEN_TIMERS = 64;
 
     private final VirtualClock clock;
+    private final ProcessorCost cost;
     private final ArrayDeque<Task> waiting = new ArrayDeque<>();
+    /** While it is starved they go ahead of the other tasks, every so many of those, as on a real loop. */
+    private final ArrayDeque<Task> dueTimers = new ArrayDeque<>();
+
+    private int tasksUntilTimers;
     private boolean dead;
     private long diedUs;
     private boolean paused;
     private boolean slow;
     private long periodsFromUs;
-    private long freeAtUs;
+    private double cores = Double.POSITIVE_INFINITY;
+    private double chargedUs;
+    private double busyUs;
+    private double freeAtUs;
     private boolean catchingUp;
     private long wallSkewUs;
 
-    SimulatedProcess(VirtualClock clock) {
+    SimulatedProcess(VirtualClock clock, ProcessorCost cost) {
+        this.cost = cost;
         this.clock = clock;
     }
 
@@ -45,14 +55,23 @@ final class SimulatedProcess implements Loop {
         return clock.wallUs() + wallSkewUs;
     }
 
+    /** To itself, a starved process seems to be at work on a slow processor. */
+    @Override
+    public long processorUs() {
+        return (long) busyUs;
+    }
+
     @Override
     public void execute(Runnable task) {
-        after(0, task);
+        schedule(0, new Task(task, false));
     }
 
     @Override
     public Timer after(long delayUs, Runnable action) {
-        Task task = new Task(action);
+        return schedule(delayUs, new Task(action, true));
+    }
+
+    private Task schedule(long delayUs, Task task) {
         if (!dead) {
             clock.after(delayUs, task);
         }
@@ -62,7 +81,7 @@ final class SimulatedProcess implements Loop {
     /** For what comes from outside, in a task of the clock's own. */
     void deliver(Runnable input) {
         if (waiting.size() < MOST_WAITING) {
-            new Task(input).run();
+            new Task(input, false).run();
         }
     }
 
@@ -82,6 +101,7 @@ final class SimulatedProcess implements Loop {
         diedUs = clock.nowUs();
         dead = true;
         waiting.clear();
+ dueTimers.clear();
     }
 
     void setPaused(boolean pause) {
@@ -96,13 +116,41 @@ final class SimulatedProcess implements Loop {
         slow = slowed;
     }
 
+    /** Infinitely many end its starvation. */
+    void setCores(double newCores) {
+        cores = newCores;
+        freeAtUs = Math.min(freeAtUs, (double) clock.nowUs());
+    }
+
+    /** It has sent or read a message. */
+    void chargeMessage(int bytes) {
+        charge(cost.ofMessageUs(bytes));
+    }
+
+    long chargedUs() {
+        return (long) chargedUs;
+    }
+
+    private void charge(double us) {
+        chargedUs += us;
+        busyUs += us / cores;
+        freeAtUs = Math.max(freeAtUs, (double) clock.nowUs()) + us / (slow ? Math.min(cores, CORES_WHILE_SLOW) : cores);
+    }
+
     void jumpWallClock(long byUs) {
         wallSkewUs += byUs;
     }
 
     private void catchUp() {
         while (!paused && !waiting.isEmpty() && heldUpUs() == 0) {
-            waiting.remove().runNow();
+            Task next = waiting.remove();
+            if (--tasksUntilTimers <= 0 || waiting.isEmpty()) {
+                tasksUntilTimers = Math.min(TASKS_BETWEEN_TIMERS, waiting.size()) + dueTimers.size();
+                while (!dueTimers.isEmpty()) {
+                    waiting.addFirst(dueTimers.removeLast());
+                }
+            }
+            next.runNow();
         }
         catchUpWhenFree();
     }
@@ -118,18 +166,20 @@ final class SimulatedProcess implements Loop {
     }
 
     private long heldUpUs() {
+        long freeUs = Math.max((long) freeAtUs, clock.nowUs());
         if (!slow) {
-            return 0;
+            return freeUs - clock.nowUs();
         }
-        long freeUs = Math.max(freeAtUs, clock.nowUs());
         long intoPeriodUs = Math.floorMod(freeUs - periodsFromUs, Slowness.PERIOD_US);
         return freeUs - clock.nowUs() + (intoPeriodUs < Slowness.RUNS_US ? 0 : Slowness.PERIOD_US - intoPeriodUs);
     }
 
     private final class Task implements Timer, Runnable {
+        private final boolean isTimer;
         private @Nullable Runnable action;
 
-        Task(Runnable action) {
+        Task(Runnable action, boolean isTimer) {
+            this.isTimer = isTimer;
             this.action = action;
         }
 
@@ -144,16 +194,17 @@ final class SimulatedProcess implements Loop {
                 return;
             }
             if (paused || !waiting.isEmpty() || heldUpUs() > 0) {
-                waiting.add(this);
+                (isTimer && cores < Double.POSITIVE_INFINITY && !waiting.isEmpty() ? dueTimers : waiting).add(this);
                 catchUpWhenFree();
             } else {
+                charge(clock.nowUs() > freeAtUs ? cost.wakeUs() : 0);
                 runNow();
             }
         }
 
         void runNow() {
             if (action != null) {
-                freeAtUs = clock.nowUs() + SLOW_TASK_US;
+                charge(cost.taskUs());
                 action.run();
             }
         }

@@ -71,7 +71,7 @@ class MeshTest {
 
     @Test
     void beatsThatWaitedForAPausedNodeAreNoRoundTrips() {
-        SimulatedProcess paused = new SimulatedProcess(clock);
+        SimulatedProcess paused = new SimulatedProcess(clock, ProcessorCost.COORDINATOR);
         String node = "coordinator-3";
         Transport sleeper = Mesh.over(network.connect(node, paused), paused, 1);
         sleeper.listen("greeting", paused, (from, bytes) -> {});
@@ -101,7 +101,7 @@ class MeshTest {
     }
 
     private Transport start(String node) {
-        SimulatedProcess process = new SimulatedProcess(clock);
+        SimulatedProcess process = new SimulatedProcess(clock, ProcessorCost.COORDINATOR);
         return Mesh.over(network.connect(node, process), process, 1);
     }
 }

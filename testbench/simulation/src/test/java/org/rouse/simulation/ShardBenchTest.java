@@ -21,7 +21,7 @@ class ShardBenchTest {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));
         List<ShardBench.Lap> laps = new ArrayList<>();
-        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(3_000_000, laps::add);
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(1, 3_000_000, laps::add);
 
         double tasksACommit = (double) laps.get(0).leaderNs() / laps.get(0).commits();
         assertThat(laps.subList(1, laps.size())).allSatisfy(lap -> {
@@ -37,7 +37,7 @@ class ShardBenchTest {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));
         List<ShardBench.Lap> laps = new ArrayList<>();
-        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(12_000_000, laps::add);
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(1, 12_000_000, laps::add);
 
         assertThat(laps.stream().skip(1).map(ShardBench.Lap::commits))
                 .as("the commits of each lap")
@@ -49,7 +49,7 @@ class ShardBenchTest {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 3, 1, 1, 20, null, Fault.Action.KILL, 0, 1));
         List<ShardBench.Lap> laps = new ArrayList<>();
-        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(0, laps::add);
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(1, 0, laps::add);
 
         assertThat(laps).allMatch(lap -> lap.aborts() == 0 && lap.leaderNs() > 0);
         assertThat(laps.stream().mapToLong(ShardBench.Lap::commits).sum())

@@ -63,9 +63,10 @@ public final class ShardBench {
     /**
      * Tells of every ten seconds of the scenario.
      *
-     * @param slowdown after the first lap, the leader's work takes so many times its real time; with zero it never falls behind
+     * @param warmLaps how many pass before the slowdown, so that the compiler can finish
+     * @param slowdown the leader's work takes so many times its real time; with zero it never falls behind
      */
-    public void play(double slowdown, Consumer<Lap> laps) {
+    public void play(int warmLaps, double slowdown, Consumer<Lap> laps) {
         clock.advance(SETTLING_US);
         for (SiteDevice device : scenario.site().devices()) {
             for (Point point : device.points()) {
@@ -79,7 +80,7 @@ public final class ShardBench {
         List<Stimulus> stimuli = scenario.stimuli();
         clock.advance(stimuli.isEmpty() ? 0 : stimuli.get(0).atUs());
         int next = 0;
-        while (next < stimuli.size()) {
+        for (int lap = 1; next < stimuli.size(); lap++) {
             long endUs = (stimuli.get(next).atUs() / LAP_US + 1) * LAP_US;
             Lap start = totals();
             for (; next < stimuli.size() && stimuli.get(next).atUs() < endUs; next++) {
@@ -89,7 +90,7 @@ public final class ShardBench {
             }
             clock.advance(next < stimuli.size() ? 0 : SETTLING_US);
             laps.accept(totals().since(start));
-            shard.leadersLoop.slowDown(slowdown);
+            shard.leadersLoop.slowDown(lap >= warmLaps ? slowdown : 0);
         }
     }
 
