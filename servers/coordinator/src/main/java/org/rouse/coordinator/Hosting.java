@@ -46,6 +46,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Revocations;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Warrant;
@@ -623,6 +624,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
         listener.applied(building, index, entry, contents);
+    }
+
+    @Override
+    public void skipped(String device, long id, Skipped summary) {
+        listener.skipped(device, id, summary);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
@@ -29,6 +30,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#beforeTelling}. */
     default void beforeTelling() {}
+
+    /** See {@link ShardHost#skipped}. */
+    default void skipped(String device, long id, Skipped summary) {}
 
     /** See {@link ShardHost#shownSample}. */
     default void shownSample(String device, long id) {}

@@ -7,6 +7,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.SiteMap;
@@ -58,6 +59,9 @@ public interface ShardHost {
 
     /** This replica has closed an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}
+
+    /** This replica has applied the reading with this tuple id, which has replaced others. */
+    default void skipped(String device, long id, Skipped summary) {}
 
     /** This replica has applied the report of a commit whose vote grew stale in the log. */
     default void staleVote(StaleVote stale) {}

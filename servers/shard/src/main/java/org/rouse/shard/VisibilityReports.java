@@ -29,6 +29,9 @@ final class VisibilityReports {
                     state.device(device).incarnation(),
                     fact.getSampled().getSample().getNumber());
             untold.add(() -> host.shownSample(device, id));
+            if (fact.getSampled().getSample().hasSkipped()) {
+                host.skipped(device, id, fact.getSampled().getSample().getSkipped());
+            }
         } else if (fact.hasApplied()) {
             String device = fact.getApplied().getDevice();
             PendingPart part =

@@ -1,6 +1,6 @@
 package org.rouse.commands;
-import java.lang.management.ManagementFactory;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -24,7 +24,10 @@ public final class ShardBenchCommand implements Callable<Integer> {
             description = "Let the leader fall behind, as on a processor so many times slower than this one.")
     private double slowdown;
 
-    @Option(names = "--warm-laps", paramLabel = "N", description = "Begin that only after so many laps of ten seconds (1).")
+    @Option(
+            names = "--warm-laps",
+            paramLabel = "N",
+            description = "Begin that only after so many laps of ten seconds (1).")
     private int warmLaps = 1;
 
     @Mixin

@@ -12,6 +12,7 @@ enum LineKind {
     FAULT(FaultLine.class),
     SHOWN_APPLIED(RecordLine.ShownApplied.class),
     SHOWN_SAMPLE(RecordLine.ShownSample.class),
+    SKIPPED(RecordLine.Skipped.class),
     WAKE_CALLS(RecordLine.WakeCalls.class),
     COLD_START(RecordLine.ColdStart.class),
     TIMER_LAG(RecordLine.TimerLag.class),

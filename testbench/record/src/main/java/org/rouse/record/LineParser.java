@@ -62,6 +62,9 @@ final class LineParser {
             case FAULT -> fault(line);
             case SHOWN_APPLIED -> new RecordLine.ShownApplied(time(line, "t"), name(line, "txn"), name(line, "device"));
             case SHOWN_SAMPLE -> new RecordLine.ShownSample(time(line, "t"), name(line, "device"), id(line));
+            case SKIPPED ->
+                new RecordLine.Skipped(
+                        name(line, "device"), id(line), whole(line, "count"), tuple(line.path("extremes")));
             case WAKE_CALLS -> new RecordLine.WakeCalls(time(line, "t"), name(line, "cell"), whole(line, "count"));
             case COLD_START ->
                 new RecordLine.ColdStart(

@@ -62,6 +62,7 @@ public final class LineWriter implements Closeable {
             case FAULT -> fault((FaultLine) line);
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
             case SHOWN_SAMPLE -> shown((RecordLine.ShownSample) line);
+            case SKIPPED -> skipped((RecordLine.Skipped) line);
             case WAKE_CALLS -> wakeCalls((RecordLine.WakeCalls) line);
             case COLD_START -> coldStart((RecordLine.ColdStart) line);
             case TIMER_LAG -> timerLag((RecordLine.TimerLag) line);
@@ -240,6 +241,14 @@ public final class LineWriter implements Closeable {
         time("t", line.atUs());
         json.writeStringField("device", line.device());
         json.writeStringField("id", tupleId(line.device(), line.id()));
+    }
+
+    private void skipped(RecordLine.Skipped line) throws IOException {
+        json.writeStringField("device", line.device());
+        json.writeStringField("id", tupleId(line.device(), line.id()));
+        json.writeNumberField("count", line.count());
+        json.writeFieldName("extremes");
+        tuple(line.extremes());
     }
 
     private void wakeCalls(RecordLine.WakeCalls line) throws IOException {

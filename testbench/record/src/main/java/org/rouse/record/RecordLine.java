@@ -23,6 +23,7 @@ public sealed interface RecordLine
                 RecordLine.StaleVote,
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
+                RecordLine.Skipped,
                 RecordLine.WakeCalls,
                 RecordLine.ColdStart,
                 RecordLine.TimerLag,
@@ -63,6 +64,9 @@ public sealed interface RecordLine
 
     /** Optional: when the sample with this tuple id could first be read through the API. */
     record ShownSample(long atUs, String device, long id) implements RecordLine {}
+
+    /** The log has so many readings before the one with this tuple id only as a summary. {@code extremes} is their least and their greatest. */
+    record Skipped(String device, long id, long count, Tuple extremes) implements RecordLine {}
 
     /** Optional: how many wake calls a cell's gateways made in the second that began at this time. */
     record WakeCalls(long atUs, String cell, long count) implements RecordLine {}

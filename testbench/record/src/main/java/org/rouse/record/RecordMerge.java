@@ -32,7 +32,9 @@ public final class RecordMerge {
     private final Map<Long, Long> timerLags = new TreeMap<>();
     private final Set<Disagreement> disagreements = new LinkedHashSet<>();
     private final Map<RecordLine.Acknowledged, Long> acknowledgements = new LinkedHashMap<>();
-    private final Set<RecordLine.StaleVote> staleVotes = new LinkedHashSet<>();
+    /** Lines with no time, which each replica writes alike. */
+    private final Set<RecordLine> timeless = new LinkedHashSet<>();
+
     private final List<RecordLine> others = new ArrayList<>();
     private RecordLine.@Nullable Run run;
     private long worstUncertaintyUs;
@@ -78,7 +80,7 @@ public final class RecordMerge {
         sharedLocks.repeatIn(devices);
         others.replaceAll(line -> shifted(line, shiftUs));
         List<RecordLine> extras = new ArrayList<>(disagreements);
-        extras.addAll(staleVotes);
+        extras.addAll(timeless);
         acknowledgements.forEach((line, atUs) -> extras.add(line.at(atUs + shiftUs)));
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
@@ -110,8 +112,8 @@ public final class RecordMerge {
             add(bag);
         } else if (line instanceof RecordLine.Acknowledged acknowledged) {
             acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
-        } else if (line instanceof RecordLine.StaleVote stale) {
-            staleVotes.add(stale);
+        } else if (line instanceof RecordLine.StaleVote || line instanceof RecordLine.Skipped) {
+            timeless.add(line);
         } else if (line instanceof ShownApplied shown) {
             applied.merge(new ShownApplied(0, shown.txn(), shown.device()), shown.atUs() + offsetUs, Math::min);
         } else if (line instanceof ShownSample shown) {

@@ -79,6 +79,7 @@ public final class SimulatedCampus implements Cluster {
     private final CompletableFuture<Long> zeroWallUs = new CompletableFuture<>();
     private BiFunction<String, Loop, Session.Wired> equipment = (gateway, loop) -> Session.Wired.NONE;
     private Tuning tuning = Tuning.DEFAULT;
+    private boolean withholdsCredits;
     private BiConsumer<String, String> onFatal = (node, why) -> {
         throw new IllegalStateException(node + " stopped itself: " + why);
     };
@@ -165,7 +166,13 @@ public final class SimulatedCampus implements Cluster {
         List<String> names = List.copyOf(coordinators.keySet());
         served.forEach((name, itsCells) -> gateways.put(
                 name, new GatewayMachine(name, clock, network, itsCells, this::secret, (loop, transport) -> {
-                    Gateway gateway = new Gateway(loop, transport, random.split(), names, protocol, tuning);
+                    Gateway gateway = new Gateway(
+                            loop,
+                            new CreditBlock(transport, () -> withholdsCredits),
+                            random.split(),
+                            names,
+                            protocol,
+                            tuning);
                     gateway.host(equipment.apply(name, loop));
                     return gateway;
                 })));
@@ -219,6 +226,12 @@ public final class SimulatedCampus implements Cluster {
         boolean isCoordinator = coordinators.containsKey(node);
         note(isCoordinator ? FaultLine.Target.COORDINATOR : FaultLine.Target.GATEWAY, node, "slow", begins);
         machine(node).setCores(begins ? cores : Double.POSITIVE_INFINITY);
+    }
+
+    /** Makes every leader seem to its gateways to have no credit to give, however little work there is. The record shows them as slow. */
+    public void withholdCredits(boolean begins) {
+        note(FaultLine.Target.COORDINATOR, "coordinators", "slow", begins);
+        withholdsCredits = begins;
     }
 
     /** The processor time that the node has been charged since it last started. */

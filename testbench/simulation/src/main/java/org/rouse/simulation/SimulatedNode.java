@@ -23,7 +23,7 @@ abstract class SimulatedNode {
         this.clock = clock;
         this.network = network;
         this.cost = Transport.isCoordinator(name) ? ProcessorCost.COORDINATOR : ProcessorCost.GATEWAY;
- this.process = new SimulatedProcess(clock, cost);
+        this.process = new SimulatedProcess(clock, cost);
         process.kill();
     }
 
@@ -50,7 +50,7 @@ abstract class SimulatedNode {
             int life = name.hashCode() * 7_919 + ++lives;
             next.setPaused(paused);
             next.setSlow(slow);
-next.setCores(cores);
+            next.setCores(cores);
             next.execute(() -> boot(next, Mesh.over(network.connect(name, next), next, life)));
             process = next;
         }

@@ -17,7 +17,6 @@ final class SimulatedProcess implements Loop {
     /** Stands for the socket buffers of a stopped process. */
     private static final int MOST_WAITING = 100_000;
 
-
     private static final double CORES_WHILE_SLOW = 2;
     private static final int TASKS_BETWEEN_TIMERS = 64;
 
@@ -101,7 +100,7 @@ final class SimulatedProcess implements Loop {
         diedUs = clock.nowUs();
         dead = true;
         waiting.clear();
- dueTimers.clear();
+        dueTimers.clear();
     }
 
     void setPaused(boolean pause) {

@@ -68,10 +68,13 @@ final class OverloadedCampus {
             for (int index = 0; index < nodes.size(); index++) {
                 cores.add((campus.processorUs(nodes.get(index)) - beforeUs.get(index)) / (MEASURED_S * 1e6));
             }
-            double left = share * cores.stream().mapToDouble(Double::doubleValue).max().orElseThrow();
+            double left = share
+                    * cores.stream().mapToDouble(Double::doubleValue).max().orElseThrow();
             nodes.forEach(node -> campus.starve(node, left, true));
             campus.loop()
-                    .after((UNTIL_S - FROM_S) * 1_000_000L, () -> nodes.forEach(node -> campus.starve(node, left, false)));
+                    .after(
+                            (UNTIL_S - FROM_S) * 1_000_000L,
+                            () -> nodes.forEach(node -> campus.starve(node, left, false)));
         });
     }
 }

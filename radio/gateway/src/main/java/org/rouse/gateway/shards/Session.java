@@ -105,6 +105,8 @@ public final class Session {
     private final Gathering gathering = new Gathering();
     private final Turnstile turnstile;
     private LeaderClock leaderClock = new LeaderClock(0, 0);
+    private boolean hasNews;
+    private boolean spendsCredits;
     private boolean flushing;
     private long flushingSinceUs;
     private List<String> members = List.of();
@@ -132,7 +134,19 @@ public final class Session {
         this.cell = cell;
         this.loop = loop;
         this.transport = transport;
-        turnstile = new Turnstile(loop, this::gather);
+        turnstile = new Turnstile(loop, new Turnstile.Shard() {
+            @Override
+            public void send(GatewayItem item) {
+                gather(item);
+            }
+
+            @Override
+            public void sendNews(boolean spends) {
+                hasNews = true;
+                spendsCredits |= spends;
+                flushSoon();
+            }
+        });
     }
 
     public String building() {
@@ -196,16 +210,22 @@ public final class Session {
         }
         outgoing.add(item);
         wake();
-        if (!gathering.canWait(item) && !flushing) {
+        if (!gathering.canWait(item)) {
+            flushSoon();
+        }
+        if (outgoing.size() == MAX_ITEMS_A_BATCH) {
+            flush();
+        }
+    }
+
+    private void flushSoon() {
+        if (!flushing) {
             flushing = true;
             flushingSinceUs = loop.nowUs();
             loop.execute(() -> {
                 flush();
                 flushing = false;
             });
-        }
-        if (outgoing.size() == MAX_ITEMS_A_BATCH) {
-            flush();
         }
     }
 
@@ -265,7 +285,7 @@ public final class Session {
         batchesReceived = 0;
         outgoing.clear();
         gathering.clear();
-        turnstile.reset(roster.getUrgentList());
+        turnstile.reset(roster);
         highestFloor =
                 roster.getMembersList().stream().mapToLong(Member::getFloor).reduce(0, Math::max);
         marks.raise(cell.name(), building, roster.getEpoch(), term, highestFloor);
@@ -283,8 +303,7 @@ public final class Session {
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(gathering::note);
             batch.getItemsList().forEach(this::noteFloor);
-            turnstile.setGap(batch.getReportGapMs() * 1_000L);
-            batch.getItemsList().forEach(turnstile::note);
+            turnstile.hear(batch);
             List<ShardItem> items =
                     batch.getItemsList().stream().map(this::inOwnTime).toList();
             cell.received(this, items);
@@ -378,7 +397,7 @@ public final class Session {
     }
 
     private void flush() {
-        if (!outgoing.isEmpty()) {
+        if (!outgoing.isEmpty() || hasNews) {
             sendTo(leader == null ? members : List.of(leader));
         }
     }
@@ -401,9 +420,12 @@ public final class Session {
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
+            turnstile.describe(message.setSpendsCredits(spendsCredits));
             message.setLeaderUs(leaderClock.atLeastUs(flushing ? flushingSinceUs : loop.nowUs()));
         }
         outgoing.clear();
+        hasNews = false;
+        spendsCredits = false;
         sentUs = loop.nowUs();
         byte[] bytes = message.build().toByteArray();
         nodes.forEach(node -> transport.send(node, mailbox, bytes));

@@ -2,124 +2,153 @@ package org.rouse.gateway.shards;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
-import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.Roster;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.platform.Loop;
 
 /**
- * Lets devices' reports through to a leader that is short of processor time, no faster than it asks for. Reports are what
- * start new work, so all else stays prompt: votes, outcomes, and the devices of {@code safety} rules.
+ * Keeps devices' reports from a leader that is short of processor time, until it grants credits for them. Reports are what start new work, so
+ * all else stays prompt: votes, outcomes, faults, and whatever feeds a {@code safety} rule or an alarm.
  *
- * <p>The newest report goes first, since its vote is fresh and its match still lasts. One that waits gathers its device's later
- * samples and swallows its repeats. To the shard that is only a slow radio: nothing is lost, and ages include the wait.
+ * <pre>
+ * waiting --a credit, a vote of its device, too long a wait, the end of the shortage--> passed
+ * </pre>
+ *
+ * <p>The newest report gets the next credit, since its vote is fresh and its match still lasts. Those that only {@code comfort} rules read come
+ * after all others. The device keeps each sample until it is logged, so nothing is lost with this gateway, and ages include the wait.
  */
 final class Turnstile {
-    /** It then goes on alone, so that the shard unlocks its device, which listens for as long as it is locked. */
-    private static final long OFFER_WAITS_US = 500_000;
-
-    /** A report goes out of turn after this long and a few gaps. The further behind the leader is, the fewer it can take. */
-    private static final long LONGEST_WAIT_US = 9_000_000;
-
-    private static final int LONGEST_WAIT_GAPS = 5;
+    /** An offer then goes on alone, so that the shard unlocks its device. Those that have waited half as long share its message. */
+    private static final long OFFER_WAITS_US = 1_000_000;
+    /** A report then goes without a credit, so that each match is still tried well within 30 s. */
+    private static final long LONGEST_WAIT_US = 20_000_000;
+    /** The same for samples that were old when they came. A device tells of only a few at a time. */
+    private static final long LONGEST_WAIT_OF_OLD_US = 3_000_000;
 
     private static final long LOOK_EVERY_US = 100_000;
 
     private final Loop loop;
-    private final Consumer<GatewayItem> shard;
+    private final Shard shard;
     /** By device, the oldest first. */
-    private final Map<Integer, Report> waiting = new LinkedHashMap<>();
+    private final Map<Integer, WaitingReport> waiting = new LinkedHashMap<>();
 
-    private Set<Integer> urgent = Set.of();
+    private final Set<Integer> vital = new HashSet<>();
+    private Set<Integer> yielding = Set.of();
+    private Set<Integer> mergeable = Set.of();
+    private boolean needsCredits;
+    private boolean takesSummaries;
+    /** Whether the leader has been told that reports wait, and that some of them do not yield. */
+    private boolean toldOfAny;
+
+    private boolean toldOfUnyielding;
+    /** A leader of release 0.3.0 grants no credits, and takes one report in each such time. */
     private long gapUs;
+
     private long passedUs = Long.MIN_VALUE / 2;
     private boolean looking;
 
-    private record Heard(GatewayItem item, long atUs) {}
+    /** The way to the leader. */
+    interface Shard {
+        void send(GatewayItem item);
 
-    private static final class Report {
-        final int device;
-        final long sinceUs;
-        /** A device has only so many that are not logged. */
-        final TreeMap<Long, Heard> samples = new TreeMap<>();
-
-        @Nullable
-        Heard offer;
-
-        long newestUs;
-        long offeredUs;
-
-        Report(int device, long sinceUs) {
-            this.device = device;
-            this.sinceUs = sinceUs;
-        }
+        /** Sends a batch in this turn of the loop, even an empty one. */
+        void sendNews(boolean spendsCredits);
     }
 
-    Turnstile(Loop loop, Consumer<GatewayItem> shard) {
+    Turnstile(Loop loop, Shard shard) {
         this.loop = loop;
         this.shard = shard;
     }
 
-    /** For a new session, to which the cell tells again whatever the log lacks. */
-    void reset(List<Integer> urgentDevices) {
-        urgent = Set.copyOf(urgentDevices);
+    /** For a new session, to which the cell tells again whatever the log lacks. If the last leader was short of time, the next is until it says otherwise. */
+    void reset(Roster roster) {
+        vital.clear();
+        vital.addAll(roster.getUrgentList());
+        vital.addAll(roster.getVitalList());
+        yielding = Set.copyOf(roster.getYieldingList());
+        mergeable = Set.copyOf(roster.getMergeableList());
         waiting.clear();
-        gapUs = 0;
+        toldOfAny = false;
+        toldOfUnyielding = false;
     }
 
-    /** Zero lets everything through. */
-    void setGap(long us) {
-        gapUs = us;
-    }
-
-    /** A repeat of what the log has by now must not use up a turn. */
-    void note(ShardItem item) {
-        Report report = item.hasLogged() ? waiting.get(item.getDevice()) : null;
-        if (report != null) {
-            report.samples.headMap(item.getLogged(), true).clear();
-            if (report.samples.isEmpty()) {
-                pass(report);
-            }
+    void hear(ShardBatch batch) {
+        needsCredits = batch.hasCredits() || batch.getReportGapMs() > 0;
+        takesSummaries = batch.getTakesSummaries();
+        gapUs = batch.hasCredits() ? 0 : batch.getReportGapMs() * 1_000L;
+        if (!waiting.isEmpty()) {
+            batch.getItemsList().forEach(this::dropLogged);
         }
+        for (int left = needsCredits ? batch.getCredits() : waiting.size(); left > 0 && !waiting.isEmpty(); left--) {
+            passNext();
+        }
+        if (batch.getCredits() > 0) {
+            passOldOffers();
+            shard.sendNews(true);
+        }
+    }
+
+    /** Adds to a batch how many reports wait. */
+    void describe(FromGateway.Builder message) {
+        int yields = 0;
+        for (int device : waiting.keySet()) {
+            yields += yielding.contains(device) ? 1 : 0;
+        }
+        toldOfAny = !waiting.isEmpty();
+        toldOfUnyielding = waiting.size() > yields;
+        message.setReportsWaiting(waiting.size() - yields).setYieldingReportsWaiting(yields);
     }
 
     void take(GatewayItem item) {
-        Report report = waiting.isEmpty() ? null : waiting.get(item.getDevice());
-        if (item.hasSample() && (report != null || (gapUs > 0 && !urgent.contains(item.getDevice())))) {
+        WaitingReport report = waiting.isEmpty() ? null : waiting.get(item.getDevice());
+        if (item.hasSample() && mayWait(item.getSample()) && needsCredits && !vital.contains(item.getDevice())) {
             keep(item);
-        } else if (report != null && mayWait(item.getOffer(), report)) {
-            report.offeredUs = report.offer == null ? loop.nowUs() : report.offeredUs;
-            report.offer = new Heard(item, loop.nowUs());
-        } else {
-            // A vote counts only once the log has the samples before it.
-            if (report != null && (item.hasVote() || item.hasOffer() || item.hasJoin())) {
+        } else if (report == null || !report.keepOffer(item, loop.nowUs())) {
+            if (report != null && vouchesForEarlierSamples(item)) {
                 pass(report);
             }
-            shard.accept(item);
+            shard.send(item);
         }
     }
 
-    /** The lapse of an offer that the shard has had withdraws a vote. */
-    private static boolean mayWait(Offer offer, Report report) {
-        return offer.getNumber() > 0
-                && offer.getKind() == Offer.Kind.WITH_REPORT
-                && (report.offer == null
-                        ? offer.hasAgeMs() || report.samples.containsKey(offer.getSample())
-                        : report.offer.item.getOffer().getNumber() == offer.getNumber());
+    /** The other kinds tell of faults, and raise alarms. */
+    private static boolean mayWait(Sample sample) {
+        return sample.getKind() == Sample.Kind.READING
+                || sample.getKind() == Sample.Kind.BOOT
+                || sample.getKind() == Sample.Kind.FIT;
+    }
+
+    /** A vote counts only once the log has the samples before it, and the shard takes any other word for a sign that it has them all. */
+    private static boolean vouchesForEarlierSamples(GatewayItem item) {
+        return switch (item.getKindCase()) {
+            case SAMPLE, VOTE, OFFER, JOIN, APPLIED, REACHABLE_MS -> true;
+            default -> false;
+        };
+    }
+
+    /** A repeat of what the log has by now must not use up a credit. */
+    private void dropLogged(ShardItem item) {
+        WaitingReport report = item.hasLogged() ? waiting.get(item.getDevice()) : null;
+        if (report != null && report.isLoggedBy(item.getLogged())) {
+            pass(report);
+        }
     }
 
     private void keep(GatewayItem sample) {
         long nowUs = loop.nowUs();
-        Report report = waiting.computeIfAbsent(sample.getDevice(), device -> new Report(device, nowUs));
-        if (report.samples.putIfAbsent(sample.getSample().getNumber(), new Heard(sample, nowUs)) == null) {
-            report.newestUs = nowUs;
+        waiting.computeIfAbsent(sample.getDevice(), device -> new WaitingReport(device, nowUs))
+                .keepSample(sample, nowUs);
+        if (!(yielding.contains(sample.getDevice()) ? toldOfAny : toldOfUnyielding)) {
+            shard.sendNews(false);
         }
         lookLater();
     }
@@ -127,49 +156,53 @@ final class Turnstile {
     private void lookLater() {
         if (!looking && !waiting.isEmpty()) {
             looking = true;
-            loop.after(Math.max(0, Math.min(LOOK_EVERY_US, passedUs + gapUs - loop.nowUs())), this::look);
+            loop.after(gapUs > 0 ? Math.min(gapUs, LOOK_EVERY_US) : LOOK_EVERY_US, this::look);
         }
     }
 
     private void look() {
         looking = false;
         long nowUs = loop.nowUs();
-        for (Report report : List.copyOf(waiting.values())) {
-            if (nowUs - report.sinceUs >= LONGEST_WAIT_US + LONGEST_WAIT_GAPS * gapUs) {
-                passedUs = nowUs;
+        for (WaitingReport report : List.copyOf(waiting.values())) {
+            if (nowUs - report.sinceUs >= LONGEST_WAIT_OF_OLD_US && report.oldestAgeUs(nowUs) >= LONGEST_WAIT_US) {
                 pass(report);
-            } else if (nowUs - report.offeredUs >= OFFER_WAITS_US) {
-                passOffer(report);
+            } else if (report.offerWaitedUs(nowUs) >= OFFER_WAITS_US) {
+                passOldOffers();
             }
         }
-        if (!waiting.isEmpty() && nowUs - passedUs >= gapUs) {
+        if (gapUs > 0 && !waiting.isEmpty() && nowUs - passedUs >= gapUs) {
             passedUs = nowUs;
-            pass(Collections.max(waiting.values(), Comparator.comparingLong(report -> report.newestUs)));
+            passNext();
         }
         lookLater();
     }
 
-    private void pass(Report report) {
+    private void passNext() {
+        pass(Collections.max(
+                waiting.values(),
+                Comparator.comparing((WaitingReport report) -> !yielding.contains(report.device))
+                        .thenComparingLong(WaitingReport::newestUs)));
+    }
+
+    private void pass(WaitingReport report) {
         waiting.remove(report.device);
-        report.samples.values().forEach(sample -> shard.accept(aged(sample)));
+        report.samples(loop.nowUs(), takesSummaries && mergeable.contains(report.device))
+                .forEach(shard::send);
         passOffer(report);
     }
 
-    private void passOffer(Report report) {
-        if (report.offer != null) {
-            shard.accept(aged(report.offer));
-            report.offer = null;
+    private void passOldOffers() {
+        for (WaitingReport report : waiting.values()) {
+            if (report.offerWaitedUs(loop.nowUs()) >= OFFER_WAITS_US / 2) {
+                passOffer(report);
+            }
         }
     }
 
-    private GatewayItem aged(Heard heard) {
-        long waitedMs = (loop.nowUs() - heard.atUs + 999) / 1_000;
-        GatewayItem.Builder item = heard.item.toBuilder();
-        if (item.getSample().hasAgeMs()) {
-            item.getSampleBuilder().setAgeMs(item.getSample().getAgeMs() + waitedMs);
-        } else if (item.getOffer().hasAgeMs()) {
-            item.getOfferBuilder().setAgeMs(item.getOffer().getAgeMs() + waitedMs);
+    private void passOffer(WaitingReport report) {
+        GatewayItem offer = report.takeOffer(loop.nowUs());
+        if (offer != null) {
+            shard.send(offer);
         }
-        return item.build();
     }
 }

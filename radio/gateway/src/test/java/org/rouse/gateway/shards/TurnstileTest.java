@@ -5,27 +5,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Skipped;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.VirtualClock;
 
 class TurnstileTest {
     private static final int SMOKE = 9;
+    private static final int COMFORT = 8;
+    private static final int THERMOMETER = 7;
 
     private final VirtualClock clock = new VirtualClock(0);
     private final List<GatewayItem> passed = new ArrayList<>();
-    private final Turnstile turnstile = new Turnstile(clock, passed::add);
+    private int news;
+    private final Turnstile turnstile = new Turnstile(clock, new Turnstile.Shard() {
+        @Override
+        public void send(GatewayItem item) {
+            passed.add(item);
+        }
 
-    /** A report has just had its turn, and the next is in a second. */
+        @Override
+        public void sendNews(boolean spendsCredits) {
+            news++;
+        }
+    });
+
+    /** The leader has no credit to give. */
     TurnstileTest() {
-        turnstile.reset(List.of(SMOKE));
-        turnstile.setGap(1_000_000);
-        sample(8, 1);
-        clock.advance(0);
-        passed.clear();
+        turnstile.reset(Roster.newBuilder()
+                .addUrgent(SMOKE)
+                .addYielding(COMFORT)
+                .addMergeable(THERMOMETER)
+                .build());
+        grant(0);
     }
 
     @Test
@@ -36,33 +55,88 @@ class TurnstileTest {
         offer(2, Offer.newBuilder().setSample(1).setAgeMs(10));
         sample(1, 1);
         clock.advance(400_000);
+        assertThat(passed).isEmpty();
+        grant(1);
 
         assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(2, 2);
         assertThat(passed.get(0).getSample().getAgeMs()).isEqualTo(410);
         assertThat(passed.get(1).getOffer().getAgeMs()).isEqualTo(410);
-        clock.advance(5_000_000);
+        grant(1);
         assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(2, 2, 1);
     }
 
     @Test
-    void aReportThatNewerOnesKeepOvertakingHasItsOfferGoSoonAndItsSampleInTheEnd() {
+    void aReportThatGetsNoCreditHasItsOfferGoSoonAndItsSampleInTheEnd() {
         sample(1, 1);
         offer(1, Offer.newBuilder().setSample(1).setAgeMs(10));
-        for (int number = 1; number <= 141; number++) {
-            clock.advance(100_000);
-            sample(2, number);
-            if (number == 6) {
-                assertThat(passed)
-                        .filteredOn(item -> item.getDevice() == 1)
-                        .singleElement()
-                        .matches(GatewayItem::hasOffer);
-            }
-        }
+        clock.advance(1_100_000);
+        assertThat(passed).singleElement().matches(GatewayItem::hasOffer);
 
+        clock.advance(19_000_000);
+        assertThat(passed).filteredOn(GatewayItem::hasSample).hasSize(1);
+    }
+
+    @Test
+    void aReportThatOnlyComfortRulesReadGetsItsCreditLast() {
+        sample(1, 1);
+        clock.advance(100_000);
+        sample(COMFORT, 1);
+        grant(2);
+
+        assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(1, COMFORT);
+    }
+
+    @Test
+    void theLeaderIsToldOnceThatReportsWait() {
+        sample(1, 1);
+        FromGateway.Builder message = FromGateway.newBuilder();
+        turnstile.describe(message);
+        sample(2, 1);
+
+        assertThat(news).isEqualTo(1);
+        assertThat(message.getReportsWaiting()).isEqualTo(1);
+    }
+
+    @Test
+    void aNewerReadingReplacesThoseJustBeforeItAndLeavesTheirExtremes() {
+        for (long number : new long[] {1, 2, 3, 4, 6}) {
+            sample(THERMOMETER, number);
+            sample(1, number);
+            clock.advance(100_000);
+        }
+        grant(2);
+
+        assertThat(passed).filteredOn(item -> item.getDevice() == 1).hasSize(5);
         assertThat(passed)
-                .filteredOn(GatewayItem::hasSample)
-                .extracting(GatewayItem::getDevice)
-                .containsOnlyOnce(1);
+                .filteredOn(item -> item.getDevice() == THERMOMETER)
+                .extracting(item -> item.getSample().getSkipped())
+                .containsExactly(
+                        Skipped.newBuilder()
+                                .setCount(3)
+                                .setLeast(value(-3))
+                                .setGreatest(value(-1))
+                                .setSpanMs(300)
+                                .build(),
+                        Skipped.getDefaultInstance());
+    }
+
+    @Test
+    void theAnswerToAProbeDoesNotOvertakeItsDevicesSamples() {
+        sample(1, 1);
+        turnstile.take(GatewayItem.newBuilder().setDevice(1).setReachableMs(0).build());
+
+        assertThat(passed).extracting(GatewayItem::hasSample).containsExactly(true, false);
+    }
+
+    @Test
+    void aLeaderOfTheLastReleaseGetsOneReportInEachOfItsGaps() {
+        turnstile.hear(ShardBatch.newBuilder().setReportGapMs(1_000).build());
+        sample(1, 1);
+        sample(2, 1);
+        sample(3, 1);
+        clock.advance(1_500_000);
+
+        assertThat(passed).hasSize(2);
     }
 
     @Test
@@ -95,7 +169,10 @@ class TurnstileTest {
     @Test
     void aRepeatOfWhatIsLoggedMeanwhileIsDropped() {
         sample(1, 1);
-        turnstile.note(ShardItem.newBuilder().setDevice(1).setLogged(1).build());
+        turnstile.hear(ShardBatch.newBuilder()
+                .setCredits(0)
+                .addItems(ShardItem.newBuilder().setDevice(1).setLogged(1))
+                .build());
         clock.advance(20_000_000);
 
         assertThat(passed).isEmpty();
@@ -105,16 +182,30 @@ class TurnstileTest {
     void allThatWaitedGoesOnceTheLeaderHasCaughtUp() {
         sample(1, 1);
         sample(2, 1);
-        turnstile.setGap(0);
+        turnstile.hear(ShardBatch.getDefaultInstance());
         clock.advance(100_000);
 
         assertThat(passed).hasSize(2);
     }
 
+    private void grant(int credits) {
+        turnstile.hear(ShardBatch.newBuilder()
+                .setCredits(credits)
+                .setTakesSummaries(true)
+                .build());
+    }
+
+    private static ValueData value(long number) {
+        return ValueData.newBuilder().setInteger(number).build();
+    }
+
     private void sample(int device, long number) {
         turnstile.take(GatewayItem.newBuilder()
                 .setDevice(device)
-                .setSample(Sample.newBuilder().setNumber(number).setAgeMs(10))
+                .setSample(Sample.newBuilder()
+                        .setNumber(number)
+                        .setValue(value(-number))
+                        .setAgeMs(10))
                 .build());
     }
 

@@ -23,6 +23,9 @@ final class LeadingFitness {
     private static final long TOLERATED_TRIP_US = 15_000;
 
     private static final int TIMES_THE_BEST = 3;
+    /** A follower has less to do, so on a machine that is just as starved its tasks still wait a few times less. */
+    private static final int TIMES_PROMPTER = 12;
+
     private static final long FAR_FOR_US = 1_500_000;
 
     /** A starved node may keep up as a follower and not as a leader, so it rests, for twice as long after each relapse. */
@@ -113,6 +116,8 @@ final class LeadingFitness {
         own.setRoundTripUs(tripUs)
                 .setLagging(processor != Processor.PROMPT)
                 .setSlow(far || resting)
+                .setMeanWaitMs((int)
+                        (loops.stream().mapToLong(LoopWatch::meanWaitUs).max().orElse(0) / 1_000))
                 .setWaitAsHeirUs(handovers.waitAsHeirUs())
                 .setBusy(busy);
         long idler = others.values().stream()
@@ -167,7 +172,7 @@ final class LeadingFitness {
     /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
     private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
         long fit = others.stream()
-                .filter(beat -> !beat.getLagging())
+                .filter(beat -> !beat.getLagging() && beat.getMeanWaitMs() * 1_000L * TIMES_PROMPTER <= starvedWaitUs())
                 .filter(beat -> !handovers.isNoBetter(beat, nowUs))
                 .count();
         if (starved && fit > 0 && 2 * fit >= others.size()) {

@@ -32,6 +32,7 @@ final class LoopWatch {
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
     private volatile LeadingFitness.Processor state = LeadingFitness.Processor.PROMPT;
     private volatile long usualWaitUs;
+    private volatile long meanWaitUs;
 
     private long notShortUs;
     private boolean probing;
@@ -57,6 +58,11 @@ final class LoopWatch {
     /** How long most tasks waited when it was last short. Any thread may ask. */
     long usualWaitUs() {
         return usualWaitUs;
+    }
+
+    /** Over all the samples. Any thread may ask. */
+    long meanWaitUs() {
+        return meanWaitUs;
     }
 
     /** A timer may go before the queue, so a probe goes through that. One that has yet to get through counts already. */
@@ -85,6 +91,10 @@ final class LoopWatch {
             return;
         }
         Sample oldest = newestFirst.removeLast();
+        meanWaitUs = newestFirst.stream()
+                        .mapToLong(each -> Math.min(each.waitedUs, STARVED_US))
+                        .sum()
+                / SAMPLES;
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {

@@ -46,6 +46,8 @@ final class CellSession {
 
     /** A network that is slower for so many batches will not become quicker. */
     private static final int MOST_SLOW_BATCHES = 10;
+    /** A gateway of release 0.3.0 knows no credits. This lets about a third of a busy cell's reports through. */
+    private static final int OLD_GATEWAYS_GAP_MS = 400;
 
     private final Tenure tenure;
     private final Transport transport;
@@ -61,7 +63,7 @@ final class CellSession {
     private final Link main = new Link();
     private final Link wire = new Link();
     private CellSpec spec;
-    private List<Integer> urgent = List.of();
+    private Roster lanes = Roster.getDefaultInstance();
     private List<DeviceSpec> wired = List.of();
     private long heardUs;
     private boolean radioLost;
@@ -71,7 +73,7 @@ final class CellSession {
     /** Whether the wired equipment is left to the cell's own gateway, so that the backup's word of it does not count. */
     private boolean wireIsApart;
 
-    private static final class Link {
+    private final class Link implements Intake.Source {
         final List<ShardItem> outbox = new ArrayList<>();
 
         @Nullable
@@ -80,6 +82,23 @@ final class CellSession {
         /** The session whose roster has been sent. It lags {@link #session} by a commit. */
         @Nullable
         Session sending;
+
+        /** Of the lane whose turn is next. */
+        int reportsWaiting;
+
+        int credits;
+        boolean hasNews;
+
+        @Override
+        public int reportsWaiting() {
+            return reportsWaiting;
+        }
+
+        @Override
+        public void grant(int more) {
+            credits += more;
+            sendNews(this);
+        }
     }
 
     private static final class Session {
@@ -120,13 +139,10 @@ final class CellSession {
         monitor = new CellMonitor(tenure, spec.getGateway(), UNSERVED_AFTER_US);
     }
 
-    void install(CellSpec newSpec, List<DeviceSpec> members, Set<String> urgentDevices) {
-        List<Integer> newUrgent = members.stream()
-                .filter(device -> urgentDevices.contains(device.getName()))
-                .map(DeviceSpec::getAddress)
-                .toList();
-        if (!newSpec.equals(spec) || !members.equals(devices()) || !newUrgent.equals(urgent)) {
-            urgent = newUrgent;
+    void install(CellSpec newSpec, List<DeviceSpec> members, ReportLanes allLanes) {
+        Roster newLanes = allLanes.of(members);
+        if (!newSpec.equals(spec) || !members.equals(devices()) || !newLanes.equals(lanes)) {
+            lanes = newLanes;
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
@@ -324,6 +340,14 @@ final class CellSession {
                 }
             }
         }
+        if (isForThisLeader(link.sending, message)) {
+            boolean hasUnyielding = message.getReportsWaiting() > 0;
+            link.reportsWaiting = hasUnyielding ? message.getReportsWaiting() : message.getYieldingReportsWaiting();
+            if (message.getBatch() == 1 && link.reportsWaiting > 0) {
+                intake.limit(nowUs);
+            }
+            intake.heard(link, hasUnyielding, message.getSpendsCredits());
+        }
         if (current == link.sending && !current.awaitingClock.isEmpty() && current.hasClock()) {
             current.awaitingClock.forEach(item -> send(link, item));
             current.awaitingClock.clear();
@@ -332,6 +356,25 @@ final class CellSession {
                 && link.outbox.isEmpty()
                 && (rest.isResting() || nowUs - current.sentUs > HEARTBEAT_US)) {
             flush(link, current);
+        }
+    }
+
+    /** Reports have begun or ceased to need credits. */
+    void tellOfIntake() {
+        sendNews(main);
+        sendNews(wire);
+    }
+
+    /** A paused shard logs nothing, and judges its rules by each reading that it hears. */
+    static boolean takesSummaries(Tenure tenure) {
+        return tenure.clusterVersion() >= 4 && !tenure.isPaused();
+    }
+
+    private void sendNews(Link link) {
+        Session to = link.sending;
+        if (to != null) {
+            link.hasNews = true;
+            tenure.agenda().atEnd(() -> flushIfFor(link, to));
         }
     }
 
@@ -393,11 +436,8 @@ final class CellSession {
 
     private void open(Link link, Session opened, List<DeviceSpec> members, Cells.Listener listener) {
         link.session = opened;
-        Roster.Builder roster = Roster.newBuilder()
-                .setSession(opened.id)
-                .setBoot(opened.boot)
-                .setEpoch(opened.epoch)
-                .addAllUrgent(urgent);
+        Roster.Builder roster =
+                lanes.toBuilder().setSession(opened.id).setBoot(opened.boot).setEpoch(opened.epoch);
         members.forEach(device -> roster.addMembers(listener.member(device)));
         tenure.log().afterBarrier(() -> {
             if (link.sending != null) {
@@ -411,7 +451,7 @@ final class CellSession {
     }
 
     private void flushIfFor(Link link, Session to) {
-        if (to == link.sending && !link.outbox.isEmpty()) {
+        if (to == link.sending && (link.hasNews || !link.outbox.isEmpty())) {
             flush(link, to);
         }
     }
@@ -425,16 +465,23 @@ final class CellSession {
                 && !serving.isUneasy()
                 && monitor.strain() == 0
                 && rest.silentUs(heardUs, to.sentUs) < Serving.MISSED_AFTER_US;
+        ShardBatch.Builder batch = ShardBatch.newBuilder()
+                .setSession(to.id)
+                .setBatch(++to.sent)
+                .setStampUs(to.sentUs)
+                .addAllItems(link.outbox);
+        if (intake.isLimited()) {
+            batch.setCredits(link.credits)
+                    .setReportGapMs(OLD_GATEWAYS_GAP_MS)
+                    .setTakesSummaries(takesSummaries(tenure));
+        }
         tell(
                 to.gateway,
                 ToGateway.newBuilder()
                         .setRestMs(rest.allowMs(isCalm, !spec.getBackup().isEmpty()))
-                        .setBatch(ShardBatch.newBuilder()
-                                .setSession(to.id)
-                                .setBatch(++to.sent)
-                                .setStampUs(to.sentUs)
-                                .setReportGapMs(intake.gapMs())
-                                .addAllItems(link.outbox)));
+                        .setBatch(batch));
+        link.credits = 0;
+        link.hasNews = false;
         link.outbox.clear();
     }
 

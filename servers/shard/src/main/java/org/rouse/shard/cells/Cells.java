@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -29,9 +30,11 @@ public final class Cells {
 
     private static final Logger LOG = LoggerFactory.getLogger(Cells.class);
     private static final long UNWATCHED_US = Long.MAX_VALUE / 2;
+    private static final long WARNS_EVERY_US = 60_000_000;
 
     private final Tenure tenure;
-    private final Intake intake;
+    private final Intake intake = new Intake(this::followIntake);
+    private final TurnWatch turns;
     private final Transport transport;
     private final RandomGenerator random;
     private final Witnesses witnesses = new Witnesses();
@@ -41,6 +44,9 @@ public final class Cells {
     private final Map<String, CellSession> cells = new LinkedHashMap<>();
     private Loop.Timer watch = () -> {};
     private long watchDueUs = UNWATCHED_US;
+    private @Nullable ReportLanes lanes;
+    private boolean granting;
+    private long warnedUs = Long.MIN_VALUE / 2;
 
     /** The shard's side of the talk with devices. */
     public interface Listener {
@@ -56,7 +62,10 @@ public final class Cells {
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;
-        intake = new Intake(tenure.steadyUs());
+        turns = new TurnWatch(
+                tenure.loop(),
+                () -> tenure.agenda().run(() -> intake.limit(tenure.steadyUs())),
+                tookUs -> tenure.agenda().run(() -> turned(tookUs)));
     }
 
     public static String mailbox(String building) {
@@ -71,8 +80,7 @@ public final class Cells {
                         .add(device);
             }
         }
-        Set<String> urgent = new HashSet<>();
-        tenure.plan().source().getSafetyRulesList().forEach(rule -> urgent.addAll(rule.getDevicesList()));
+        lanes = new ReportLanes(tenure.plan());
         Map<String, CellSession> before = new LinkedHashMap<>(cells);
         cells.clear();
         for (CellSpec spec : tenure.plan().source().getCellsList()) {
@@ -81,7 +89,7 @@ public final class Cells {
                 cell = new CellSession(tenure, transport, random, intake, spec);
                 cell.announce();
             }
-            cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()), urgent);
+            cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()), lanes);
             cells.put(spec.getGateway(), cell);
         }
         before.values().forEach(removed -> removed.monitor.end());
@@ -90,22 +98,48 @@ public final class Cells {
                 tenure.loop().wallUs());
     }
 
-    private void paceReports() {
-        long nowUs = tenure.steadyUs();
-        boolean keptUp = intake.gapMs() == 0;
-        intake.tick(
-                nowUs,
-                nowUs - tenure.lateness().readUpToUs(),
-                tenure.halted() == null ? tenure.agenda().unstarted() : 0);
-        if (keptUp && intake.gapMs() > 0) {
+    public Intake intake() {
+        return intake;
+    }
+
+    /** Some of the window may have come free. Credits go once all that this event sets off has started. */
+    public void grantCredits() {
+        if (intake.isLimited() && !granting) {
+            granting = true;
+            tenure.agenda().atEnd(() -> {
+                granting = false;
+                intake.grant();
+            });
+        }
+    }
+
+    /** Whether a reading of the device may stand for others that are not logged. */
+    public boolean takesSummariesOf(DeviceSpec device) {
+        return CellSession.takesSummaries(tenure) && lanes != null && lanes.isMergeable(device);
+    }
+
+    private void followIntake() {
+        tenure.log().economise(intake.isLimited());
+        tenure.ticker().economise(intake.isLimited());
+        cells.values().forEach(CellSession::tellOfIntake);
+        if (intake.isLimited() && tenure.steadyUs() - warnedUs >= WARNS_EVERY_US) {
+            warnedUs = tenure.steadyUs();
             LOG.warn(
                     "{} has more work than its leader has processor time for, so reports wait at their gateways. If that lasts, give the coordinators more cores, or split the building.",
                     tenure.building());
         }
     }
 
+    private void turned(long tookUs) {
+        intake.turned(tookUs, tenure.log().excessLagUs(), tenure.steadyUs());
+        grantCredits();
+    }
+
     public void tick() {
-        paceReports();
+        tenure.ticker().briskIf(intake.isLimited());
+        if (intake.isLimited()) {
+            turns.look();
+        }
         cells.values().forEach(CellSession::tick);
         // After the batches of this tick, which may begin a rest.
         tenure.agenda().soon(() -> tenure.agenda().atEnd(this::watchResting));
@@ -123,6 +157,10 @@ public final class Cells {
         CellSession cell = cells.get(message.getCell());
         if (cell != null) {
             cell.receive(gateway, message, listener);
+            grantCredits();
+            if (message.getItemsCount() > 0) {
+                turns.look();
+            }
             watchWithin(cell.calmForUs());
         }
     }

@@ -14,6 +14,7 @@ final class DerivedMatches {
     final Takeovers takeovers;
     final Inquiries inquiries;
     final Verdicts verdicts;
+    private final SkippedTimes skippedTimes;
 
     /**
      * Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind,
@@ -52,6 +53,7 @@ final class DerivedMatches {
         Watermarks watermarks = trigger.firings.watermarks;
         history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
+        skippedTimes = new SkippedTimes(trigger, history);
         takeovers = new Takeovers(timeline);
         inquiries = new Inquiries(
                 trigger.tenure, watermarks, trigger.rule.priority(), () -> trigger.firings.review(trigger));
@@ -71,7 +73,7 @@ final class DerivedMatches {
 
     /** After it has acted, so that the attempts which it has cancelled are on record. */
     void conclude() {
-        history.close(Math.min(verdicts.judge(), blindBreakUs()));
+        history.close(Math.min(Math.min(verdicts.judge(), skippedTimes.judge()), blindBreakUs()));
         inquiries.close();
     }
 

@@ -208,7 +208,7 @@ final class Inquiries {
 
     /** A leader that has no time for its firings spends none on questions that can wait. */
     private void ask(Inquiry inquiry) {
-        if (inquiry.hurries || tenure.agenda().unstarted() == 0) {
+        if (inquiry.hurries || !watermarks.isLeaderShortOfTime()) {
             boolean inEarnest = inquiry.hurries
                     || (inquiry.untilUs - tenure.steadyUs() < REACH_US && inquiry.heardUs.size() <= MOST_CALLED);
             inquiry.heardUs.keySet().forEach(bag -> watermarks.ask(bag, inEarnest));

@@ -17,7 +17,7 @@ import org.rouse.shard.proto.RulePast;
  * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
- * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind time to account for.
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind or skipped time to account for.
  */
 final class MatchHistory {
     final MatchTimeline timeline;
@@ -228,7 +228,9 @@ final class MatchHistory {
             moveUp(horizonUs, headBeginUs);
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
-        if (timeline.isOnOneBag ? timeline.tracks.stream().anyMatch(Track::wasBlind) : !timeline.tracks.isEmpty()) {
+        if (timeline.isOnOneBag
+                ? timeline.tracks.stream().anyMatch(track -> track.wasBlind() || track.hasAny(Track.Step::isSkipped))
+                : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {
             isInTheLog = false;

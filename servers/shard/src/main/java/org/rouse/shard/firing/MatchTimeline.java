@@ -256,6 +256,11 @@ final class MatchTimeline {
         }
         long nowUs = Math.max(tenure.steadyUs(), newestUs + 1);
         Long breakUs = revealBreak(sight);
+        Long skippedUs = addSummaries();
+        if (skippedUs != null) {
+            breakUs = breakUs == null ? skippedUs : Long.valueOf(Math.min(breakUs, skippedUs));
+            newestUs = Math.max(newestUs, skippedUs);
+        }
         Long stepUs = addSteps(sight, nowUs);
         if (isSpent) {
             stepUs = stepUs != null ? stepUs : Long.valueOf(nowUs);
@@ -366,6 +371,29 @@ final class MatchTimeline {
             step.getKey().add(step.getValue().dated(atUs, isGuess));
         }
         return atUs;
+    }
+
+    /** Puts the readings that a sample has replaced before it. */
+    private @Nullable Long addSummaries() {
+        Map<Track, Step> news = new LinkedHashMap<>(0);
+        long atUs = Track.EVER_US;
+        for (Track track : tracks) {
+            Step step = track.takeSummary();
+            if (step != null) {
+                news.put(track, step);
+                atUs = Math.max(atUs, Math.max(step.atUs(), track.last().atUs() + 1));
+            }
+        }
+        for (Map.Entry<Track, Step> step : news.entrySet()) {
+            step.getKey()
+                    .add(new Step(
+                            atUs,
+                            step.getValue().tuples(),
+                            false,
+                            false,
+                            step.getValue().watch()));
+        }
+        return news.isEmpty() ? null : atUs;
     }
 
     /** An awaited write hides the earlier changes to its bag that are still on their way. One of those that fails its line was a break. */

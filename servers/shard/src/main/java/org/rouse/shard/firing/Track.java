@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,11 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.shard.state.Notes;
 import org.rouse.shard.state.Shelves;
+import org.rouse.shard.state.SkippedReadings;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Extremes;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 
@@ -45,6 +49,7 @@ final class Track {
     private int unlogged;
     private int gaps;
     private int blindGaps;
+    private @Nullable SkippedReadings lastSkipped;
 
     /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
     enum Watch {
@@ -52,7 +57,9 @@ final class Track {
         /** The device observed, but a pause or a lost feed kept the rule from following it. */
         UNFOLLOWED,
         /** The device was without power or room, so its room may have changed and changed back. */
-        BLIND
+        BLIND,
+        /** The log has only a summary. By that the line failed at some time, so the step shows it failing, but it may have held at others. */
+        SKIPPED
     }
 
     /**
@@ -68,11 +75,19 @@ final class Track {
                     logged.getTuplesList().stream().map(Protos::entry).toList(),
                     logged.getTooManyTuples(),
                     logged.getTimeIsAGuess(),
-                    logged.getBlind() ? Watch.BLIND : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED);
+                    logged.getSkipped()
+                            ? Watch.SKIPPED
+                            : logged.getBlind()
+                                    ? Watch.BLIND
+                                    : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED);
         }
 
         boolean isUnobserved() {
-            return watch != Watch.OBSERVED;
+            return watch == Watch.UNFOLLOWED || watch == Watch.BLIND;
+        }
+
+        boolean isSkipped() {
+            return watch == Watch.SKIPPED;
         }
 
         Step dated(long newUs, boolean guess) {
@@ -84,6 +99,7 @@ final class Track {
                     .setAtSteadyUs(atUs)
                     .setTooManyTuples(isCrowded)
                     .setTimeIsAGuess(isGuess)
+                    .setSkipped(isSkipped())
                     .setUnobserved(isUnobserved() && clusterVersion >= 4)
                     .setBlind(watch == Watch.BLIND && clusterVersion >= 4);
             tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
@@ -105,6 +121,7 @@ final class Track {
         mayComeLate = watermarks.mayComeLate(line);
         gaps = countGaps(true);
         blindGaps = countGaps(false);
+        lastSkipped = skippedByDevice();
     }
 
     void begin(Step first) {
@@ -232,7 +249,7 @@ final class Track {
 
     boolean isNews(Step seen) {
         List<Entry> before = last().tuples;
-        if (seen.isCrowded != last().isCrowded || seen.tuples.size() != before.size()) {
+        if (last().isSkipped() || seen.isCrowded != last().isCrowded || seen.tuples.size() != before.size()) {
             return true;
         }
         boolean tellsTuplesApart = bagHasVariables || (takenFromBag > 0 && bagPatterns.size() > 1);
@@ -261,6 +278,35 @@ final class Track {
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, isBlind ? Watch.BLIND : Watch.UNFOLLOWED));
         return true;
+    }
+
+    /** The step that a new summary stands for, dated by its first reading. Null if there is none, or no such reading could have flipped the line. */
+    @Nullable
+    Step takeSummary() {
+        SkippedReadings skipped = skippedByDevice();
+        boolean isNew = !Objects.equals(skipped, lastSkipped);
+        lastSkipped = skipped;
+        if (skipped == null || !isNew || !line.fields().get(0).condition().accepts(Value.of(skipped.point()))) {
+            return null;
+        }
+        Condition condition = line.fields().get(1).condition();
+        Extremes extremes = skipped.extremes();
+        boolean leastFits = condition.accepts(extremes.least());
+        boolean allFit = leastFits && condition.accepts(extremes.greatest());
+        boolean isMixed = !allFit && extremes.mayMeet(condition);
+        if (!isMixed && allFit != last().tuples.isEmpty()) {
+            return null;
+        }
+        boolean showsOne = isMixed ? line.is(Line.Verb.NONE) : allFit;
+        List<Entry> tuples =
+                showsOne ? List.of(skipped.showing(leastFits ? extremes.least() : extremes.greatest())) : List.of();
+        return new Step(skipped.sinceUs(), tuples, false, false, isMixed ? Watch.SKIPPED : Watch.OBSERVED);
+    }
+
+    private @Nullable SkippedReadings skippedByDevice() {
+        return mayComeLate && tenure.plan().devices().containsKey(bag())
+                ? tenure.state().device(bag()).skipped()
+                : null;
     }
 
     void add(Step step) {

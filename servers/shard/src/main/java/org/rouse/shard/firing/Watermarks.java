@@ -106,6 +106,10 @@ public final class Watermarks {
                 hearing.backlogUs = tenure.steadyUs();
                 hearing.untilUs = Track.EVER_US;
             }
+        } else if (item.getOffer().getSample()
+                > tenure.state().device(device.getName()).loggedSample()) {
+            // The offer has come without its report, which waits for a credit.
+            hearing(device.getName()).backlogUs = tenure.steadyUs();
         } else if (item.hasVote() || item.hasOffer() || item.hasApplied() || item.hasReachableMs()) {
             Hearing hearing = hearing(device.getName());
             if (tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
@@ -153,6 +157,10 @@ public final class Watermarks {
         return tenure.plan().devices().containsKey(bag)
                 && (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE)
                 && tenure.state().device(bag).diagnosedUs() <= atUs;
+    }
+
+    boolean isLeaderShortOfTime() {
+        return tenure.agenda().unstarted() > 0 || cells.intake().isLimited();
     }
 
     /** Seeks a word from the bag's device. Without {@code hurry} that waits for its window, which costs it little. */

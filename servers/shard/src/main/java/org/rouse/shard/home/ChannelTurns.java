@@ -3,6 +3,8 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +32,9 @@ import org.rouse.shard.proto.Progress;
  * {@code safety} transactions and follow-ups never wait, but their rounds count.
  *
  * <p>Each level of a gateway's strain halves the room in its cell, and past one round at a time it doubles a gap between them.
- * Every device then counts, since each part costs the gateway time.
+ * Every device then counts, since each part costs the gateway time. So it does while the leader is short of time itself, and its {@link Intake}
+ * limits the rounds of all cells together. In either shortage the newest of a priority goes first: taken in order, each would wait until it was
+ * nearly too late.
  */
 public final class ChannelTurns {
     /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
@@ -45,22 +49,33 @@ public final class ChannelTurns {
     /** At this strain there is room for about one round. */
     private static final int STRAIN_OF_ONE_ROUND = 4;
 
+    /** A leader that is short of time may have thousands waiting. */
+    private static final int TICKS_A_SWEEP_IF_SHORT = 2;
+
     private static final long HALF_THE_FIRST_GAP_US = 25_000;
 
     private static final List<Urgency> SERVED_FIRST = List.of(Urgency.MANUAL, Urgency.NORMAL, Urgency.COMFORT);
+
+    private static final Comparator<Turn> BY_PRIORITY =
+            Comparator.comparingInt(turn -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()));
+    private static final Comparator<Turn> NEWEST_FIRST =
+            BY_PRIORITY.thenComparingLong(turn -> -turn.transaction.id.getCounter());
 
     private final Tenure tenure;
     private final Cells cells;
     private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
     private final Map<HomeTransaction, Turn> turns = new HashMap<>();
+    /** Those of all cells. */
+    private final TreeSet<Turn> newestFirst = new TreeSet<>(NEWEST_FIRST);
+
+    private int ticks;
 
     private static final class Channel {
         final String cell;
         final Set<Turn> underWay = new LinkedHashSet<>();
-        final TreeSet<Turn> waiting = new TreeSet<>(
-                Comparator.comparingInt((Turn turn) -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()))
-                        .thenComparingLong(turn -> turn.transaction.id.getCounter()));
+        final TreeSet<Turn> waiting =
+                new TreeSet<>(BY_PRIORITY.thenComparingLong(turn -> turn.transaction.id.getCounter()));
         long loadUs;
         long begunUs = Long.MIN_VALUE / 2;
         long shedUs = Long.MIN_VALUE;
@@ -89,6 +104,7 @@ public final class ChannelTurns {
         this.isBeingAsked = isBeingAsked;
         this.tenure = tenure;
         this.cells = cells;
+        cells.intake().countWith(this::rounds);
     }
 
     /** When a transaction was last shed in the cell, on the steady clock. */
@@ -106,11 +122,13 @@ public final class ChannelTurns {
             if (turn == null) {
                 return null;
             }
+            boolean isFree = turn.channel.waiting.isEmpty() && hasRoom(turn.channel) && leaderHasRoom();
             turns.put(transaction, turn);
-            if (neverWaits(transaction.work) || (turn.channel.waiting.isEmpty() && hasRoom(turn.channel))) {
+            if (neverWaits(transaction.work) || isFree) {
                 begin(turn);
             } else {
                 turn.channel.waiting.add(turn);
+                newestFirst.add(turn);
             }
         }
         return turn.channel.underWay.contains(turn) ? null : crowded(turn);
@@ -127,14 +145,17 @@ public final class ChannelTurns {
         Turn turn = turns.remove(transaction);
         if (turn != null && turn.channel.underWay.remove(turn)) {
             turn.channel.loadUs -= turn.costUs;
-            callNext(turn.channel);
+            callNext(List.of(turn.channel));
+            cells.grantCredits();
         } else if (turn != null) {
             turn.channel.waiting.remove(turn);
+            newestFirst.remove(turn);
         }
     }
 
     void tick() {
-        for (Turn turn : turns.isEmpty() ? List.<Turn>of() : inOrder()) {
+        boolean sweeps = !turns.isEmpty() && (!cells.intake().isLimited() || ++ticks % TICKS_A_SWEEP_IF_SHORT == 0);
+        for (Turn turn : sweeps ? inOrder() : List.<Turn>of()) {
             if (turn.channel.underWay.contains(turn)) {
                 if (tenure.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
                     leave(turn.transaction);
@@ -145,7 +166,7 @@ public final class ChannelTurns {
             }
         }
         if (!turns.isEmpty()) {
-            channels.values().forEach(this::callNext);
+            callNext(channels.values());
         }
     }
 
@@ -183,15 +204,44 @@ public final class ChannelTurns {
         Channel channel = channels.get(device.getCell());
         return !isBeingAsked.test(device.getName())
                 || cells.strain(device.getCell()) > 0
+                || cells.intake().isLimited()
                 || (!transaction.isFirstInLine() && channel != null && !channel.waiting.isEmpty());
     }
 
-    private void callNext(Channel channel) {
-        while (!channel.waiting.isEmpty() && hasRoom(channel)) {
-            Turn next = requireNonNull(channel.waiting.pollFirst());
-            begin(next);
-            next.transaction.start();
+    private void callNext(Collection<Channel> freed) {
+        if (cells.intake().isLimited()) {
+            for (Turn next = newestFirst.isEmpty() ? null : newestFirst.first();
+                    next != null && leaderHasRoom();
+                    next = newestFirst.higher(next)) {
+                if (hasRoom(next.channel)) {
+                    call(next);
+                }
+            }
+            return;
         }
+        for (Channel channel : freed) {
+            while (!channel.waiting.isEmpty() && hasRoom(channel)) {
+                call(
+                        cells.strain(channel.cell) > 0
+                                ? Collections.min(channel.waiting, NEWEST_FIRST)
+                                : channel.waiting.first());
+            }
+        }
+    }
+
+    private void call(Turn next) {
+        next.channel.waiting.remove(next);
+        newestFirst.remove(next);
+        begin(next);
+        next.transaction.start();
+    }
+
+    private int rounds() {
+        return turns.size() - newestFirst.size();
+    }
+
+    private boolean leaderHasRoom() {
+        return cells.intake().hasRoomBeside(rounds());
     }
 
     private void begin(Turn turn) {
@@ -217,13 +267,21 @@ public final class ChannelTurns {
     }
 
     private Progress crowded(Turn turn) {
-        String why = cells.strain(turn.channel.cell) > 0
-                ? "its gateway has processor time for; if that lasts, give the gateway more"
-                : "its radio can carry; if that lasts, give some of its devices another gateway";
         return Progress.newBuilder()
                 .setReason(Reason.OVERLOAD)
                 .setBag(turn.device)
-                .setDetail("the cell " + turn.channel.cell + " has more work than " + why)
+                .setDetail(shortage(turn.channel))
                 .build();
+    }
+
+    private String shortage(Channel channel) {
+        if (hasRoom(channel) && cells.intake().isLimited()) {
+            return tenure.building()
+                    + " has more work than its leader has processor time for; if that lasts, give the coordinators more";
+        }
+        return "the cell " + channel.cell + " has more work than "
+                + (cells.strain(channel.cell) > 0
+                        ? "its gateway has processor time for; if that lasts, give the gateway more"
+                        : "its radio can carry; if that lasts, give some of its devices another gateway");
     }
 }

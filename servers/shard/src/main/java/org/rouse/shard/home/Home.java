@@ -122,7 +122,10 @@ public final class Home {
                 .briskIf(!undecided.isEmpty()
                         || !tenure.state().deliveries().isEmpty()
                         || !tenure.state().parcels().isEmpty());
-        for (HomeTransaction transaction : List.copyOf(undecided.values())) {
+        List<HomeTransaction> inRounds = undecided.values().stream()
+                .filter(transaction -> transaction.round() != null)
+                .toList();
+        for (HomeTransaction transaction : inRounds) {
             Round round = transaction.round();
             if (round != null) {
                 tenure.agenda().actFor(round::culprit, round::tick);

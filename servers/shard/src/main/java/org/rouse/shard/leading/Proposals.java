@@ -22,6 +22,7 @@ import org.rouse.shard.state.ShardState;
  */
 public final class Proposals {
     private static final long BEAT_US = 4_000;
+    private static final long ECONOMICAL_US = 5 * BEAT_US;
     private static final long LAZY_US = 10 * BEAT_US;
     private static final long LONGEST_SILENCE_US = 1_000_000;
     private static final long LONGEST_REST_US = 90_000_000;
@@ -36,6 +37,8 @@ public final class Proposals {
     private final CommitTimes times = new CommitTimes();
     private Batch open = new Batch();
     private int version;
+    private long leastPeriodUs;
+    private long quickestCommitUs = NEVER;
     private int uncommittedFacts;
     private long proposedUs;
     private long timedUntilUs = Long.MIN_VALUE;
@@ -103,7 +106,12 @@ public final class Proposals {
         add(fact.build());
     }
 
-    /** For a client, another shard or a {@code safety} rule, none of which waits for the beat. */
+    /** Each entry costs every member messages and a sync, so a leader that is short of processor time makes fewer. */
+    public void economise(boolean does) {
+        leastPeriodUs = does ? ECONOMICAL_US : 0;
+    }
+
+    /** For a client, another shard or a {@code safety} rule, none of which waits for the beat unless the leader is short of time. */
     public void hurry() {
         if (open.periodUs != NEVER) {
             proposeWithin(0);
@@ -143,6 +151,11 @@ public final class Proposals {
                 : tenure.steadyUs() - proposed.getFirst().entry.getSteadyUs();
     }
 
+    /** By how much that is longer than this leader's quickest commit. */
+    public long excessLagUs() {
+        return Math.max(0, lagUs() - quickestCommitUs);
+    }
+
     /** How long a fact that is recorded now is likely to take to commit. Empty until this leader has committed an entry. */
     public OptionalLong commitUs() {
         return times.areKnown()
@@ -178,6 +191,7 @@ public final class Proposals {
     /** The oldest entry that this leader has proposed is committed. */
     public void committed() {
         tenure.lateness().note(lagUs());
+        quickestCommitUs = Math.min(quickestCommitUs, lagUs());
         Batch batch = proposed.getFirst();
         times.note(tenure.steadyUs(), tenure.steadyUs() - Math.min(batch.dueUs, batch.entry.getSteadyUs()));
         if (lagUs() >= SlowCommits.SLOW_US) {
@@ -219,7 +233,8 @@ public final class Proposals {
     }
 
     /** Events that are already queued on the loop get into the same entry. The wall clock only lines the beats up. */
-    private void proposeWithin(long periodUs) {
+    private void proposeWithin(long wantedUs) {
+        long periodUs = Math.max(wantedUs, leastPeriodUs);
         Batch batch = open;
         if (periodUs < batch.periodUs) {
             batch.periodUs = periodUs;

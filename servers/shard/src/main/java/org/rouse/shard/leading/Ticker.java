@@ -8,6 +8,7 @@ import org.rouse.platform.Loop;
  */
 public final class Ticker {
     private static final long BRISK_US = 50_000;
+    private static final long ECONOMICAL_US = 200_000;
 
     /** Certificates, disks and the silence of devices change with no event. */
     private static final long LONGEST_US = 10_000_000;
@@ -20,6 +21,7 @@ public final class Ticker {
     private Loop.Timer timer = () -> {};
     private long stirredUs;
     private long dueUs = Long.MIN_VALUE;
+    private long briskUs = BRISK_US;
     private boolean ticking;
 
     Ticker(Tenure tenure) {
@@ -33,20 +35,25 @@ public final class Ticker {
         tick();
     }
 
+    /** A leader that is short of processor time goes through its duties less often. */
+    public void economise(boolean does) {
+        briskUs = does ? ECONOMICAL_US : BRISK_US;
+    }
+
     /** Something has happened that may give any duty work. */
     public void stir() {
         long nowUs = tenure.steadyUs();
         stirredUs = nowUs;
-        if (dueUs > nowUs + BRISK_US) {
+        if (dueUs > nowUs + briskUs) {
             tenure.suspensions().look();
             tenure.log().latestVersion();
-            within(BRISK_US);
+            within(briskUs);
         }
     }
 
     /** Asks for the next tick within this time, or as soon as ticks ever come. */
     public void within(long us) {
-        long atUs = tenure.steadyUs() + Math.max(BRISK_US, Math.min(LONGEST_US, us));
+        long atUs = tenure.steadyUs() + Math.max(briskUs, Math.min(LONGEST_US, us));
         if (atUs < dueUs) {
             dueUs = atUs;
             if (!ticking) {
@@ -58,8 +65,8 @@ public final class Ticker {
     /** For a duty with work under way, whose time must also outlast a power cut. */
     public void briskIf(boolean hasWork) {
         if (hasWork) {
-            within(BRISK_US);
-            tenure.log().keepTimeUntil(tenure.steadyUs() + BRISK_US);
+            within(briskUs);
+            tenure.log().keepTimeUntil(tenure.steadyUs() + briskUs);
         }
     }
 
@@ -73,7 +80,7 @@ public final class Ticker {
                 restUs < 2 * ROUND_US
                         ? restUs
                         : restUs - Math.floorMod(tenure.loop().nowUs() + restUs, ROUND_US));
-        dueUs = Math.max(dueUs, tenure.steadyUs() + BRISK_US);
+        dueUs = Math.max(dueUs, tenure.steadyUs() + briskUs);
         ticking = false;
         arm();
     }

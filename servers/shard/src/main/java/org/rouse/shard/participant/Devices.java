@@ -47,7 +47,7 @@ import org.rouse.tuples.Value;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
-    private static final int MOST_EARLY_SAMPLES = 256;
+    static final int MOST_EARLY_SAMPLES = 256;
     private static final int JOINS_AT_ONCE = 8;
     private static final long HOLDS_LOOK_EVERY_US = 200_000;
 
@@ -60,6 +60,7 @@ public final class Devices implements Cells.Listener {
     private final Ballots ballots;
     private final Offers offers;
     private final Nameplates nameplates;
+    private final Summaries summaries;
     private final TimedParts timedParts;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
@@ -79,8 +80,10 @@ public final class Devices implements Cells.Listener {
             Ballots ballots,
             Offers offers,
             Nameplates nameplates,
+            Summaries summaries,
             Consumer<TxnId> onApplied) {
         this.nameplates = nameplates;
+        this.summaries = summaries;
         timedParts = new TimedParts(tenure);
         this.offers = offers;
         this.tenure = tenure;
@@ -190,7 +193,14 @@ public final class Devices implements Cells.Listener {
             ballots.showsMoreThanTheLog(device);
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {
             switch (item.getKindCase()) {
-                case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
+                case SAMPLE ->
+                    sample(
+                            device,
+                            state,
+                            summaries.attach(
+                                    device,
+                                    filter.sound(device.getName(), item.getSample()),
+                                    item.getSample().getSkipped()));
                 case SPENDING -> tenure.rations().heard(device, item.getSpending());
                 case OVER -> {
                     if (item.getOver() >= state.nextNumber()) {
@@ -345,7 +355,7 @@ public final class Devices implements Cells.Listener {
     }
 
     private void sample(DeviceSpec device, DeviceState state, Sample sample) {
-        if (sample.getNumber() > state.loggedSample() + 1) {
+        if (firstNumberOf(sample) > state.loggedSample() + 1) {
             if (sample.getNumber() <= state.loggedSample() + MOST_EARLY_SAMPLES) {
                 earlySamples
                         .computeIfAbsent(device.getName(), any -> new HashMap<>())
@@ -354,14 +364,21 @@ public final class Devices implements Cells.Listener {
             return;
         }
         Map<Long, Sample> early = earlySamples.get(device.getName());
-        for (Sample next = sample; next != null && next.getNumber() == state.loggedSample() + 1; ) {
+        for (Sample next = sample; next != null && firstNumberOf(next) == state.loggedSample() + 1; ) {
             log(device, state, Nameplates.inPlan(state, next));
             next = early == null ? null : early.remove(state.loggedSample() + 1);
+        }
+        if (early != null && sample.hasSkipped()) {
+            early.keySet().removeIf(number -> number <= state.loggedSample());
         }
         if (early != null && early.isEmpty()) {
             earlySamples.remove(device.getName());
         }
         orders.logged(device);
+    }
+
+    private static long firstNumberOf(Sample sample) {
+        return sample.getNumber() - sample.getSkipped().getCount();
     }
 
     private void log(DeviceSpec device, DeviceState state, Sample sample) {
@@ -372,6 +389,9 @@ public final class Devices implements Cells.Listener {
         // A change that its rules have yet to see must not share this sample's earlier date.
         tenure.agenda().matchNow();
         backlogs.logged(name, takenUs);
+        if (sample.hasSkipped()) {
+            summaries.alarm();
+        }
         boolean lostCount = state.hasLostCount(sample);
         // The first boot is that of a join, which has been judged.
         if (sample.getKind() == Sample.Kind.BOOT && sample.getNumber() > 1) {

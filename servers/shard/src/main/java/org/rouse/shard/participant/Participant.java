@@ -104,6 +104,7 @@ public final class Participant {
                 ballots,
                 offers,
                 new Nameplates(tenure, cells),
+                new Summaries(tenure, cells),
                 this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
         PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, culprits);

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
@@ -25,6 +26,7 @@ import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Extremes;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -103,6 +105,7 @@ final class DeviceFacts {
         Sample sample = sampled.getSample();
         device.loggedSample = sample.getNumber();
         device.silentBeforeMark = false;
+        device.skipped = null;
         // A device that has had power all along has timed its events itself. Of one that has not, nobody knows their
         // age.
         boolean lostCount = device.outageUs > 0 && DeviceState.followsARestart(sample);
@@ -162,6 +165,14 @@ final class DeviceFacts {
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
             state.shelves.replace(name, entry);
+            if (sample.hasSkipped()) {
+                Skipped summary = sample.getSkipped();
+                device.skipped = new SkippedReadings(
+                        point.getName(),
+                        new Extremes(Protos.value(summary.getLeast()), Protos.value(summary.getGreatest())),
+                        DeviceTupleIds.sampled(device.incarnation, sample.getNumber() - summary.getCount()),
+                        device.sampledUs - summary.getSpanMs() * 1000L);
+            }
             if (device.unreadable.contains(point.getName()) && state.factVersion >= 3) {
                 state.shelves.noteGap(name, point.getName(), state.factVersion);
             }

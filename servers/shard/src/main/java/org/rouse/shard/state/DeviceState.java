@@ -64,6 +64,10 @@ public final class DeviceState {
 
     boolean knowsShown;
     private long heardUs;
+    /** What its newest sample has replaced, for a leader's rules to read as it logs the fact. It is in no snapshot. */
+    @Nullable
+    SkippedReadings skipped;
+
     /** These two are for a leader's rules, which read them as it logs the fact. They are in no snapshot. */
     boolean looselyDated;
 
@@ -294,6 +298,10 @@ public final class DeviceState {
     /** Whether its newest sample is from before a power cut, and so may be younger than {@link #sampledUs} says. */
     public boolean isLooselyDated() {
         return looselyDated;
+    }
+
+    public @Nullable SkippedReadings skipped() {
+        return skipped;
     }
 
     /** The id of the event that last expired. */

@@ -4,39 +4,83 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
+/** The leader fell behind with 16 rounds under way, so its window is 8. */
 class IntakeTest {
-    private final Intake intake = new Intake(0);
+    private final Intake intake = new Intake(() -> {});
+    private int rounds = 16;
     private long nowUs;
 
-    @Test
-    void onePauseOrABriefRushSlowsNothing() {
-        tick(1, 3_000_000, 0);
-        assertThat(intake.gapMs()).isZero();
-        tick(1, 0, 0);
-        tick(8, 0, 5_000);
-        assertThat(intake.gapMs()).isZero();
+    private static final class Asker implements Intake.Source {
+        int credits;
+
+        @Override
+        public int reportsWaiting() {
+            return 100;
+        }
+
+        @Override
+        public void grant(int more) {
+            credits += more;
+        }
+    }
+
+    IntakeTest() {
+        intake.countWith(() -> rounds);
+        intake.limit(nowUs);
     }
 
     @Test
-    void aQueueThatLastsSlowsReportsUntilSomeSecondsAfterItHasGone() {
-        tick(2, 400_000, 0);
-        assertThat(intake.gapMs()).isGreaterThanOrEqualTo(400);
-        tick(20, 0, 0);
-        assertThat(intake.gapMs()).isPositive();
-        tick(200, 0, 0);
-        assertThat(intake.gapMs()).isZero();
+    void creditsComeAsRoundsEndAndGoToYieldingReportsLast() {
+        Asker comfort = ask(false);
+        Asker normal = ask(true);
+        intake.grant();
+        assertThat(normal.credits).isZero();
+
+        rounds = 4;
+        intake.grant();
+        assertThat(normal.credits).isEqualTo(4);
+        assertThat(comfort.credits).isZero();
     }
 
     @Test
-    void soDoTransactionsThatKeepWaitingToStart() {
-        tick(20, 0, 1_000);
-        assertThat(intake.gapMs()).isPositive();
+    void theCreditsOfAGatewayThatNeverAnswersGoToAnother() {
+        rounds = 4;
+        ask(true);
+        Asker second = ask(true);
+        intake.grant();
+        turns(30, Intake.WANTED_TURN_US, 0);
+        intake.grant();
+
+        assertThat(second.credits).isEqualTo(4);
     }
 
-    private void tick(int times, long lateUs, int unstarted) {
-        for (int tick = 0; tick < times; tick++) {
-            nowUs += 50_000 + lateUs;
-            intake.tick(nowUs, lateUs, unstarted);
+    @Test
+    void longTurnsNarrowTheWindowAndOnePauseHardlyDoes() {
+        turns(1, 5_000_000, 0);
+        assertThat(intake.hasRoomBeside(5)).isTrue();
+
+        turns(20, 100_000, 0);
+        assertThat(intake.hasRoomBeside(5)).isFalse();
+        assertThat(intake.hasRoomBeside(1)).isTrue();
+    }
+
+    @Test
+    void aSlowDiskDoesNotKeepALeaderLimitedWhoseTurnsAreShortAgain() {
+        turns(150, 100, 800_000);
+
+        assertThat(intake.isLimited()).isFalse();
+    }
+
+    private Asker ask(boolean unyielding) {
+        Asker asker = new Asker();
+        intake.heard(asker, unyielding, false);
+        return asker;
+    }
+
+    private void turns(int count, long tookUs, long logLagUs) {
+        for (int turn = 0; turn < count; turn++) {
+            nowUs += 20_000 + tookUs;
+            intake.turned(tookUs, logLagUs, nowUs);
         }
     }
 }

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.record.Attempt;
 import org.rouse.record.Outcome;
@@ -20,6 +21,7 @@ import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.proto.StaleVote;
+import org.rouse.tuples.Tuple;
 
 /** Writes a coordinator's part of the record. */
 public final class RecordingListener implements NodeListener {
@@ -99,6 +101,15 @@ public final class RecordingListener implements NodeListener {
                 alarm.getSubject(),
                 alarm.getText(),
                 alarm.getCount()));
+    }
+
+    @Override
+    public void skipped(String device, long id, Skipped summary) {
+        recorder.write(new RecordLine.Skipped(
+                device,
+                id,
+                summary.getCount(),
+                Tuple.of(Protos.value(summary.getLeast()), Protos.value(summary.getGreatest()))));
     }
 
     @Override

@@ -60,6 +60,16 @@ public final class RoomTrial {
         return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, operator::begin);
     }
 
+    /** With no credit for any report until the room has come to rest, so that newer readings replace those that wait. */
+    public RunRecord playWithoutCredits() {
+        long untilUs = scenario.settings().duration().minus(CALM).toNanos() / 1000;
+        return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
+            operator.begin(campus);
+            campus.withholdCredits(true);
+            campus.loop().after(untilUs, () -> campus.withholdCredits(false));
+        });
+    }
+
     /** What the record fails in beyond the checks of any run. */
     public List<String> doubts(History history) {
         return IdleMatches.in(history);

@@ -25,6 +25,7 @@ public enum Check {
     NO_SILENT_MISS(NoSilentMiss::check),
     NO_FALSE_MISS(NoFalseMiss::check),
     HONEST_DOUBT(HonestDoubt::check),
+    TRUE_SUMMARIES(TrueSummaries::check),
     ONE_RESULT(OneResult::check),
     REPLICAS_AGREE(OneResult::replicasAgree),
     LOCK_BOUND(TimeBounds::locks),

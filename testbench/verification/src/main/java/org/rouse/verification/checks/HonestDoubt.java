@@ -43,11 +43,13 @@ final class HonestDoubt {
     private final JudgedRoom room;
     private final Spans nodeFaults;
     private final Set<String> overflowed;
+    private final SkippedSpans skipped;
 
     private HonestDoubt(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         room = new JudgedRoom(history);
+        skipped = new SkippedSpans(history);
         overflowed = new KnownAlarms(history)
                 .ofKind("overflow").keySet().stream()
                         .map(KnownAlarms.Alarm::subject)
@@ -157,6 +159,7 @@ final class HonestDoubt {
         }
         return history.scenario().link(bag).loss() > 0
                 || overflowed.contains(bag)
+                || skipped.touch(bag, sinceUs, untilUs)
                 || !device.spec().onDemand()
                 || history.record().run().protocol().equals("textbook")
                 || history.outages()

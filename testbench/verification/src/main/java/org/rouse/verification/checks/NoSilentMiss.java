@@ -16,7 +16,7 @@ import org.rouse.verification.history.Times;
 
 /**
  * Each match that a shard came to know of has a commit or another attempt of its own on record. If it ended with no commit, and the rule
- * is {@code safety} or has an {@code alarm} line, an alarm too.
+ * is {@code safety} or has an {@code alarm} line, an alarm too. The matches that one summary hides may share a record that says so.
  */
 final class NoSilentMiss {
     private final History history;
@@ -25,11 +25,13 @@ final class NoSilentMiss {
     private final Set<String> alarmed = new HashSet<>();
     private final Set<String> blocked = new HashSet<>();
     private final KnownAlarms alarms;
+    private final SkippedSpans skipped;
 
     private NoSilentMiss(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         unserved = new UnservedMatches(history);
+        skipped = new SkippedSpans(history);
         alarms = new KnownAlarms(history);
         alarms.ofKind("missed").keySet().forEach(alarm -> alarmed.add(alarm.subject()));
         alarms.ofKind("blocked").keySet().forEach(alarm -> blocked.add(alarm.subject()));
@@ -44,6 +46,11 @@ final class NoSilentMiss {
     private void judge(Rule rule) {
         List<Attempt> free = new ArrayList<>(history.failures(rule));
         for (UnservedMatches.Match match : unserved.of(rule)) {
+            if (match.kind() != UnservedMatches.Kind.OPEN
+                    && history.failures(rule).stream()
+                            .anyMatch(doubt -> skipped.isOwnedUpToBy(doubt, match.beginUs(), match.endUs()))) {
+                continue;
+            }
             String what = (match.kind() == UnservedMatches.Kind.EVENT ? "the event for " : "the match of ")
                     + rule.name() + " at " + Times.text(Math.max(0, match.beginUs()));
             Attempt attempt = claim(free, match);

@@ -53,7 +53,14 @@ final class UnservedMatches {
      * @param triedByUs nor is one after this, unless it is {@code missed}
      * @param recordedByUs a run that lasted until then has its record
      */
-    record Match(Kind kind, @Nullable RecordLine begin, long beginUs, long dueUs, long triedByUs, long recordedByUs) {}
+    record Match(
+            Kind kind,
+            @Nullable RecordLine begin,
+            long beginUs,
+            long endUs,
+            long dueUs,
+            long triedByUs,
+            long recordedByUs) {}
 
     private record Id(String device, long id) {}
 
@@ -130,7 +137,7 @@ final class UnservedMatches {
                     .union(leaderless)
                     .union(history.outages().on(rule, "disable"));
             long byUs = stopped.firstGapUs(knownUs, waitUs) + waitUs;
-            return new Match(Kind.OPEN, seen.begin().line(), beginUs, dueUs, Spans.FOREVER_US, byUs);
+            return new Match(Kind.OPEN, seen.begin().line(), beginUs, Spans.FOREVER_US, dueUs, Spans.FOREVER_US, byUs);
         }
         long knownUs = Math.max(end.atUs(), end.knownUs());
         long lagUs = lagUs(rule);
@@ -141,6 +148,7 @@ final class UnservedMatches {
                         : Kind.ENDED_UNSEEN,
                 seen.begin().line(),
                 beginUs,
+                end.atUs(),
                 dueUs,
                 leaderless.firstGapUs(knownUs, lagUs) + lagUs,
                 leaderless.firstGapUs(knownUs, waitUs) + waitUs);
@@ -169,7 +177,7 @@ final class UnservedMatches {
             if (life.stream().allMatch(moment -> moment.truth() == Truth.TRUE)) {
                 long knownUs = life.get(life.size() - 1).knownUs();
                 byUs = Math.max(byUs, leaderless.firstGapUs(knownUs, waitUs) + waitUs);
-                unserved.add(new Match(Kind.EVENT, event, takenUs, takenUs - history.slackUs(), byUs, byUs));
+                unserved.add(new Match(Kind.EVENT, event, takenUs, expiresUs, takenUs - history.slackUs(), byUs, byUs));
             }
         }
         return unserved;

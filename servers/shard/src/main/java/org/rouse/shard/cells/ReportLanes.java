@@ -1,0 +1,134 @@
+package org.rouse.shard.cells;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Roster;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.shard.state.Plan;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Relation;
+import org.rouse.tuples.Value;
+
+/** What may happen to each device's reports while the leader is short of time, going by the rules that they feed. */
+final class ReportLanes {
+    private final Set<String> urgent = new HashSet<>();
+    private final Set<String> unyielding = new HashSet<>();
+    private final Set<String> vital;
+    private final Set<String> unmerged;
+
+    ReportLanes(Plan plan) {
+        Collection<Rule> rules = plan.rules().values();
+        plan.source().getSafetyRulesList().forEach(rule -> urgent.addAll(rule.getDevicesList()));
+        Map<String, List<Rule>> writers = new HashMap<>();
+        List<String> callingPeople = new ArrayList<>(urgent);
+        callingPeople.add(Names.ALARMS);
+        for (Rule rule : rules) {
+            for (Line line : rule.lines()) {
+                if (line instanceof Line.Put || line.is(Line.Verb.GET) || line.is(Line.Verb.DROP)) {
+                    writers.computeIfAbsent(line.bag(), any -> new ArrayList<>(2))
+                            .add(rule);
+                }
+            }
+            if (rule.priority() == Priority.SAFETY) {
+                addInputs(rule, callingPeople);
+            } else if (rule.priority() != Priority.COMFORT) {
+                addInputs(rule, unyielding);
+            }
+        }
+        // A plan does not say what another building's rules make of a bag, so they may be safety rules.
+        callingPeople.addAll(plan.exported());
+        vital = withWhatFeeds(callingPeople, writers);
+        writers.keySet().stream().filter(bag -> !plan.owns(bag)).forEach(callingPeople::add);
+        unmerged = withWhatFeeds(callingPeople, writers);
+        rules.forEach(this::keepWhatNoSummaryTells);
+    }
+
+    /** A roster with nothing but the lanes of these devices. */
+    Roster of(List<DeviceSpec> members) {
+        return Roster.newBuilder()
+                .addAllUrgent(addresses(members, device -> urgent.contains(device.getName())))
+                .addAllVital(addresses(
+                        members, device -> vital.contains(device.getName()) && !urgent.contains(device.getName())))
+                .addAllYielding(addresses(members, device -> !unyielding.contains(device.getName())))
+                .addAllMergeable(addresses(members, this::isMergeable))
+                .build();
+    }
+
+    /** A gateway does not know which of a device's points a sample is of, so all must be sensors. */
+    boolean isMergeable(DeviceSpec device) {
+        return !unmerged.contains(device.getName())
+                && device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);
+    }
+
+    private static List<Integer> addresses(List<DeviceSpec> members, Predicate<DeviceSpec> lane) {
+        return members.stream().filter(lane).map(DeviceSpec::getAddress).toList();
+    }
+
+    private static Set<String> withWhatFeeds(List<String> bags, Map<String, List<Rule>> writers) {
+        Set<String> found = new HashSet<>();
+        Set<String> followed = new HashSet<>();
+        for (ArrayDeque<String> next = new ArrayDeque<>(bags); !next.isEmpty(); ) {
+            String bag = next.remove();
+            for (Rule writer : found.add(bag) ? writers.getOrDefault(bag, List.of()) : List.<Rule>of()) {
+                if (followed.add(writer.name())) {
+                    addInputs(writer, next);
+                }
+            }
+        }
+        return found;
+    }
+
+    private static void addInputs(Rule rule, Collection<String> bags) {
+        for (Line line : rule.lines()) {
+            if (line instanceof Line.Seek seek) {
+                bags.add(seek.bag());
+            }
+        }
+    }
+
+    /** The least and the greatest must show whether a skipped reading ended the rule's match. Otherwise nobody could tell whether to fire again. */
+    private void keepWhatNoSummaryTells(Rule rule) {
+        List<Line> when = rule.when();
+        Set<String> seen = new HashSet<>();
+        Set<String> compared = new HashSet<>();
+        when.forEach(line ->
+                line.variables().stream().filter(name -> !seen.add(name)).forEach(compared::add));
+        for (int index = 0; index < when.size(); index++) {
+            if (when.get(index) instanceof Line.Seek line
+                    && (line.is(Line.Verb.OR)
+                            || (index + 1 < when.size() && when.get(index + 1).is(Line.Verb.OR))
+                            || !Collections.disjoint(line.variables(), compared)
+                            || extremesCanMislead(line))) {
+                unmerged.add(line.bag());
+            }
+        }
+    }
+
+    /** As they do for {@code != 0}, which -1 and 1 both meet. */
+    private static boolean extremesCanMislead(Line.Seek line) {
+        if (line.fields().size() != 2 || line.fields().get(0).condition().only() == null) {
+            return true;
+        }
+        boolean isNone = line.is(Line.Verb.NONE);
+        Condition condition = line.fields().get(1).condition();
+        if (condition instanceof Condition.Within within) {
+            return isNone || within.wraps();
+        }
+        return condition instanceof Condition.Compare compare
+                && compare.operand() instanceof Value.Decimal
+                && (isNone ? !compare.relation().orders() : compare.relation() == Relation.NOT_EQUAL);
+    }
+}
