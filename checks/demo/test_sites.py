@@ -5,7 +5,9 @@ import shutil
 import subprocess
 import urllib.error
 import urllib.request
+from pathlib import Path
 
+from browser import Browser
 from campus import DemoCase, until
 
 
@@ -34,6 +36,18 @@ class SitesTest(DemoCase):
         self.demo.process.stdin.write(f"{state} north\n".encode())
         self.demo.process.stdin.flush()
 
+    def look_at_the_console(self):
+        browser = Browser(self.scratch)
+        try:
+            browser.open(self.north[0] + "/console/#alarms")
+            browser.type("#token", Path(self.told(r"token file +(\S+)")).read_text().strip() + "\n")
+            browser.await_text("#trouble", "cannot reach the site south")
+            browser.await_text(".alarms", "out-of-reach")
+            browser.click("nav a[href='#devices']")
+            browser.await_text("#page", "b01/c01/lab-2/fan")
+        finally:
+            browser.close()
+
     def test_a_site_works_alone_and_catches_up(self):
         self.line("up")
         secret = self.rouse("token", "create", "bob", "--role", "operator")["secret"]
@@ -52,6 +66,7 @@ class SitesTest(DemoCase):
         self.expect(1, "holds for 4 of its rules", self.north, "disable", "settle", "--for", "1s")
         self.expect(1, r"(?s)alone.*cannot be reached: \(catalog\), b02", self.north, "history")
         self.expect(1, r"(?s)south +0/3, OUT OF REACH.*ALARM out-of-reach south", self.north, "status")
+        self.look_at_the_console()
         self.expect(1, "the catalog is kept at the data centres", self.north, "apply", str(site))
         self.expect(1, "in force everywhere but at the site north", self.centre, "apply", str(site))
         self.expect(0, "committed", self.centre, "txn", "put b02/more (1)")

@@ -1,5 +1,6 @@
 package org.rouse.scenario.generation;
 
+import org.rouse.site.Place;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class Campus {
         floorsByBuilding.keySet().stream()
                 .map(estate::censusOf)
                 .distinct()
-                .forEach(census -> sheets.rules("bag " + census + " holds (\"count\", 0)\n"));
+                .forEach(this::addCensus);
         writeRoomRules();
         for (int cell = 0; cell < floors.size(); cell++) {
             furnish(floors.get(cell), cell % 3 == 0 ? 134 : 133);
@@ -87,7 +88,17 @@ final class Campus {
         return smokeDampers;
     }
 
-    private void writeRoomRules() {
+    /** One at a site keeps a copy at the head office up to date. */
+ private void addCensus(String census) {
+  sheets.rules("bag " + census + " holds (\"count\", 0)\n");
+  if (!estate.siteOf(census).equals(Place.DATA_CENTRES)) {
+   String copy = estate.headOffice() + "/" + census;
+   sheets.rules("bag " + copy + "\nbag " + copy + "-news\n");
+   sheets.rule("report:" + census + "\n  at most every 10s", "rd  " + census + " (\"count\", ?n)", List.of(put(copy + "-news", "count", "?n")));
+   sheets.rule("note:" + census, "get " + copy + "-news (\"count\", ?n)", List.of("set " + copy + " (\"count\", ?n)"));
+  } }
+
+ private void writeRoomRules() {
         String labs = " for lab in */*/lab-*";
         String wards = " for ward in */*/ward-*";
         sheets.rule(

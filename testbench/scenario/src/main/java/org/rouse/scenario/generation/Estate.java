@@ -89,7 +89,10 @@ final class Estate {
         return requireNonNull(siteByBuilding.get(Names.building(path)));
     }
 
-    /** Without the data centres. */
+    /** The last building. In a health system the data centres keep it. */
+String headOffice() { return buildingOf(buildingByCell.size() - 1); }
+
+/** Without the data centres. */
     List<String> sites() {
         return buildingsBySite.keySet().stream()
                 .filter(site -> !site.equals(Place.DATA_CENTRES))

@@ -1,5 +1,6 @@
 package org.rouse.verification.report;
 
+import org.rouse.site.Site;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -36,7 +37,11 @@ final class WaitFigures {
         ObjectNode byRule = json.putObject("wait_ms_by_rule");
         group(expected, firing -> firing.rule().name().split(":", 2)[0])
                 .forEach((rule, firings) -> waits(firings).writeTo(byRule.putObject(rule)));
-        writeWorstCell(history, expected, json);
+        Site site = history.scenario().site();
+ if (!site.residences().isEmpty()) {
+  ObjectNode bySite = json.putObject("wait_ms_by_site");
+  group(expected, firing -> site.residence(firing.rule().home()).site()).forEach((name, firings) -> waits(firings).writeTo(bySite.putObject(name))); }
+ writeWorstCell(history, expected, json);
         writeWorstStretch(expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
         NodeFaults.write(history, expected, json.putArray("node_faults"));
