@@ -2,7 +2,7 @@
 
 **The problem.** Clean deaths were handled, and little else. A leader that gateways could not reach went on leading, and its locks lasted
 73 s. With 20% loss or a 700 ms round trip between coordinators there were constant elections. Starved leaders kept their buildings.
-Every time-out was a constant that suited a quiet local network. The [figures](../docs/deployment.md#failures-at-the-peak) are in the manual.
+Every time-out was a constant that suited a quiet local network. The [figures](earlier-deployments.md#failures-at-the-peak) are in the manual.
 
 ## Cut links
 

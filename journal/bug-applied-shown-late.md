@@ -45,3 +45,7 @@ A sweep then failed seeds 9201264, 9202172, 9204003 and 9205895 in a like way. T
 and the check waited for `applied`. It now holds that join to the same 5 s. `MomentaryWipeTest` has a history on each side of that.
 
 Seed 9512267 has a part that showed `pending` for 6.5 s on a shallow cell without collisions. Its device had been jammed for 22 s. It was not traced. That was at `057b81c8`; `AcknowledgementTest` is the bug's expected failure.
+
+`rouse generate health-system-failover --cells 16 --sites 4 --seed 7` had one more among 7,630 commits: 6.5 s, at one hop. The device acted at 73.0 s, and its building went back to
+a restarted coordinator at 76.1 s, just before the lone acknowledgement was due. The part showed `applied` with the device's next frame. The check allows for a failover, but the record
+does not show a hand-over. It was not traced further.

@@ -102,7 +102,7 @@ dampers' second round; it was not built, since a number serves one part.
 
 On separate machines the worst 5 s of a rolling restart had a p99 of 730 ms. I expected a cold JVM that takes its buildings back all at
 once. With the fault `stop` on one machine, the first run (seed 60, `546fae5`) had 337 ms, and no second's p99 was above 445, for
-handing over or taking back. So nothing was changed. [Three more runs](../docs/deployment.md#a-rolling-restart) had 390 to 454 ms.
+handing over or taking back. So nothing was changed. [Three more runs](earlier-deployments.md#a-rolling-restart) had 390 to 454 ms.
 
 ## A stage that waited for a poll
 

@@ -1,28 +1,32 @@
 package org.rouse.simulation;
 
-import java.util.ArrayList;
-import org.rouse.scenario.generation.Dice;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
-import org.rouse.verification.room.Expected;
+import java.util.ArrayList;
 import java.util.HashMap;
-import org.rouse.verification.history.History;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
-import org.rouse.site.SiteFiles;
+import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.sites.SmallSystem;
-import org.junit.jupiter.api.Test;
+import org.rouse.site.SiteFiles;
 import org.rouse.verification.Verifier;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.rouse.verification.history.History;
+import org.rouse.verification.room.Expected;
+
 class BuildingMoveTest {
     @Test
     void everyFiringIsServedWhileBuildingsTradePlacesAcrossTheLines() {
         Duration busy = Duration.ofSeconds(40);
-        Settings settings = Settings.of(1, Duration.ZERO, busy).withGeography(new Settings.Geography(SmallSystem.places(1), Duration.ofMillis(20)));
-        Scenario scenario = new SmallSystem().busy(new Dice(1), Duration.ofSeconds(2), busy).scenario(settings, List.of());
+        Settings settings = Settings.of(1, Duration.ZERO, busy)
+                .withGeography(new Settings.Geography(SmallSystem.places(1), Duration.ofMillis(20)));
+        Scenario scenario =
+                new SmallSystem().busy(new Dice(1), Duration.ofSeconds(2), busy).scenario(settings, List.of());
         Map<String, String> moved = new HashMap<>(scenario.siteFiles().files());
         moved.put(SiteFiles.BUILDINGS, "building,site\nsouth-1,south\nclinic,north\n");
         List<String> clinicsMembers = new ArrayList<>();
@@ -36,6 +40,8 @@ class BuildingMoveTest {
 
         assertThat(clinicsMembers).containsExactlyInAnyOrder("coordinator-4", "coordinator-5", "coordinator-6");
         assertThat(Verifier.verify(scenario, record).violations()).isEmpty();
-        assertThat(Expected.in(new History(scenario, record))).hasSizeGreaterThan(50).allMatch(firing -> firing.waitUs() < 3_000_000);
+        assertThat(Expected.in(new History(scenario, record)))
+                .hasSizeGreaterThan(50)
+                .allMatch(firing -> firing.waitUs() < 3_000_000);
     }
 }

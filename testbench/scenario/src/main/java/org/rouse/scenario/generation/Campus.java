@@ -1,6 +1,5 @@
 package org.rouse.scenario.generation;
 
-import org.rouse.site.Place;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.rouse.rules.Names;
+import org.rouse.site.Place;
 
 /**
  * Lays out a hospital. Each floor is one cell of 133 or 134 devices: five labs, three wards, three doors, a call point,
@@ -43,10 +43,7 @@ final class Campus {
         }
         floorsByBuilding.keySet().forEach(building -> sheets.building(building, estate.siteOf(building)));
         sheets.rules(ROOMS);
-        floorsByBuilding.keySet().stream()
-                .map(estate::censusOf)
-                .distinct()
-                .forEach(this::addCensus);
+        floorsByBuilding.keySet().stream().map(estate::censusOf).distinct().forEach(this::addCensus);
         writeRoomRules();
         for (int cell = 0; cell < floors.size(); cell++) {
             furnish(floors.get(cell), cell % 3 == 0 ? 134 : 133);
@@ -89,16 +86,23 @@ final class Campus {
     }
 
     /** One at a site keeps a copy at the head office up to date. */
- private void addCensus(String census) {
-  sheets.rules("bag " + census + " holds (\"count\", 0)\n");
-  if (!estate.siteOf(census).equals(Place.DATA_CENTRES)) {
-   String copy = estate.headOffice() + "/" + census;
-   sheets.rules("bag " + copy + "\nbag " + copy + "-news\n");
-   sheets.rule("report:" + census + "\n  at most every 10s", "rd  " + census + " (\"count\", ?n)", List.of(put(copy + "-news", "count", "?n")));
-   sheets.rule("note:" + census, "get " + copy + "-news (\"count\", ?n)", List.of("set " + copy + " (\"count\", ?n)"));
-  } }
+    private void addCensus(String census) {
+        sheets.rules("bag " + census + " holds (\"count\", 0)\n");
+        if (!estate.siteOf(census).equals(Place.DATA_CENTRES)) {
+            String copy = estate.headOffice() + "/" + census;
+            sheets.rules("bag " + copy + "\nbag " + copy + "-news\n");
+            sheets.rule(
+                    "report:" + census + "\n  at most every 10s",
+                    "rd  " + census + " (\"count\", ?n)",
+                    List.of(put(copy + "-news", "count", "?n")));
+            sheets.rule(
+                    "note:" + census,
+                    "get " + copy + "-news (\"count\", ?n)",
+                    List.of("set " + copy + " (\"count\", ?n)"));
+        }
+    }
 
- private void writeRoomRules() {
+    private void writeRoomRules() {
         String labs = " for lab in */*/lab-*";
         String wards = " for ward in */*/ward-*";
         sheets.rule(

@@ -90,9 +90,11 @@ final class Estate {
     }
 
     /** The last building. In a health system the data centres keep it. */
-String headOffice() { return buildingOf(buildingByCell.size() - 1); }
+    String headOffice() {
+        return buildingOf(buildingByCell.size() - 1);
+    }
 
-/** Without the data centres. */
+    /** Without the data centres. */
     List<String> sites() {
         return buildingsBySite.keySet().stream()
                 .filter(site -> !site.equals(Place.DATA_CENTRES))

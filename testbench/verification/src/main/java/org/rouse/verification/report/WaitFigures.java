@@ -1,6 +1,5 @@
 package org.rouse.verification.report;
 
-import org.rouse.site.Site;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
 import org.rouse.record.Attempt;
+import org.rouse.site.Site;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.room.Expected;
@@ -38,10 +38,12 @@ final class WaitFigures {
         group(expected, firing -> firing.rule().name().split(":", 2)[0])
                 .forEach((rule, firings) -> waits(firings).writeTo(byRule.putObject(rule)));
         Site site = history.scenario().site();
- if (!site.residences().isEmpty()) {
-  ObjectNode bySite = json.putObject("wait_ms_by_site");
-  group(expected, firing -> site.residence(firing.rule().home()).site()).forEach((name, firings) -> waits(firings).writeTo(bySite.putObject(name))); }
- writeWorstCell(history, expected, json);
+        if (!site.residences().isEmpty()) {
+            ObjectNode bySite = json.putObject("wait_ms_by_site");
+            group(expected, firing -> site.residence(firing.rule().home()).site())
+                    .forEach((name, firings) -> waits(firings).writeTo(bySite.putObject(name)));
+        }
+        writeWorstCell(history, expected, json);
         writeWorstStretch(expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
         NodeFaults.write(history, expected, json.putArray("node_faults"));
