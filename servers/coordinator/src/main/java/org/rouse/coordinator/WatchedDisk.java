@@ -85,7 +85,10 @@ final class WatchedDisk implements Disk {
 
     @Override
     public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
-        long size = bytes.stream().mapToLong(ByteBuffer::remaining).sum();
+        long size = 0;
+        for (ByteBuffer piece : bytes) {
+            size += piece.remaining();
+        }
         disk.append(lane, file, bytes, backlog(lane).add(size, done));
     }
 

@@ -36,7 +36,10 @@ final class SteadyClock {
 
     /** An entry that was slow to commit sets nothing back, unless it is the first of a leader, whose clock may be behind. */
     void follow(LogEntry entry) {
-        boolean isNewClock = entry.getFactsList().stream().anyMatch(Fact::hasTookOver);
+        boolean isNewClock = false;
+        for (int index = 0; index < entry.getFactsCount(); index++) {
+            isNewClock |= entry.getFacts(index).hasTookOver();
+        }
         long shownUs = entry.getSteadyUs() - loop.nowUs();
         offsetUs = hasRun && !isNewClock ? Math.max(offsetUs, shownUs) : shownUs;
         keptUp &= hasRun && !isNewClock;

@@ -166,6 +166,10 @@ final class CellSession {
                 : Set.copyOf(List.of(spec.getGateway(), spec.getBackup()));
     }
 
+    boolean hasGateway(String name) {
+        return name.equals(spec.getGateway()) || (!name.isEmpty() && name.equals(spec.getBackup()));
+    }
+
     void reopen() {
         main.session = null;
         wire.session = null;

@@ -189,7 +189,7 @@ public final class Cells {
 
     public boolean isGatewayOf(String name, String gateway) {
         CellSession cell = cells.get(name);
-        return cell != null && cell.gateways().contains(gateway);
+        return cell != null && cell.hasGateway(gateway);
     }
 
     /** It is dropped if there is no session. */

@@ -43,9 +43,15 @@ public final class Deliveries {
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
     Decided owedBy(TxnId txn, Collection<Share> shares, List<List<WatchedWrite>> watched) {
         Decided.Builder decided = Decided.newBuilder();
-        boolean countsAtHome = watched.stream().flatMap(List::stream).anyMatch(write -> tenure.plan()
-                .isFarAlternative(write.getOp().getBag()));
-        if (countsAtHome || watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
+        boolean countsAtHome = false;
+        int writers = 0;
+        for (List<WatchedWrite> writes : watched) {
+            writers += writes.isEmpty() ? 0 : 1;
+            for (WatchedWrite write : writes) {
+                countsAtHome |= tenure.plan().isFarAlternative(write.getOp().getBag());
+            }
+        }
+        if (countsAtHome || writers > 1) {
             watched.forEach(decided.getSpreadBuilder().setTxn(txn).setCountsAtHome(countsAtHome)::addAllWrites);
         }
         for (Share share : shares) {

@@ -81,7 +81,7 @@ public final class Proposals {
     }
 
     public void record(Fact.Builder fact) {
-        proposeWithin(BEAT_US);
+        proposeOnTheBeat();
         add(fact.build());
     }
 
@@ -185,7 +185,7 @@ public final class Proposals {
      */
     public void afterBarrier(Runnable task) {
         open.waiting.add(task);
-        proposeWithin(BEAT_US);
+        proposeOnTheBeat();
     }
 
     /** The oldest entry that this leader has proposed is committed. */
@@ -229,6 +229,13 @@ public final class Proposals {
     private void followClusterVersion() {
         if (open.entry.getFactsCount() == 0) {
             version = Math.max(version, clusterVersion.getAsInt());
+        }
+    }
+
+    /** A busy node leaves out every other beat, which halves its syncs and its messages to the others. */
+    private void proposeOnTheBeat() {
+        if (open.periodUs > 2 * BEAT_US) {
+            proposeWithin(tenure.loop().isRushed() ? 2 * BEAT_US : BEAT_US);
         }
     }
 

@@ -202,11 +202,12 @@ final class Admission {
                 }
             }
         }
-        return bound.passed().stream()
-                .filter(claim -> claim.branch.end != null)
-                .map(claim -> claim.bag)
-                .findFirst()
-                .orElse(null);
+        for (BagClaim claim : bound.passed()) {
+            if (claim.branch.end != null) {
+                return claim.bag;
+            }
+        }
+        return null;
     }
 
     /**

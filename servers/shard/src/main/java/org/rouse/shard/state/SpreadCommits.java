@@ -102,12 +102,13 @@ public final class SpreadCommits {
         if (spread.getWritesCount() > 0 || !halfShown.isEmpty()) {
             arrived(txn, spread, state.plan.source().getBuilding());
         }
-        spread.getWritesList().stream()
-                .map(SpreadCommits::bag)
-                .filter(state.plan.exported()::contains)
-                .findFirst()
-                .ifPresent(bag ->
-                        state.shelves.feed().add(bag, BagChange.newBuilder().setSpread(spread)));
+        for (int index = 0; index < spread.getWritesCount(); index++) {
+            String bag = bag(spread.getWrites(index));
+            if (state.plan.exported().contains(bag)) {
+                state.shelves.feed().add(bag, BagChange.newBuilder().setSpread(spread));
+                return;
+            }
+        }
     }
 
     void fed(String building, SpreadCommit spread) {

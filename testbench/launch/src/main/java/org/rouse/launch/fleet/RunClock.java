@@ -53,6 +53,11 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public boolean isRushed() {
+        return loop.isRushed();
+    }
+
+    @Override
     public Timer after(long delayUs, Runnable task) {
         return loop.after(delayUs, task);
     }
