@@ -49,6 +49,7 @@ public final class Reactor implements AutoCloseable {
     private int workers;
     private int runningLoops;
     private int called;
+    private int reliefs;
     private long readUs;
     /** The thread that has nothing to do but wait for the sockets and timers. */
     private @Nullable Worker listener;
@@ -336,15 +337,20 @@ public final class Reactor implements AutoCloseable {
     }
 
     private synchronized boolean callForWhatWaits() {
+        int overdue = 0;
         if (!closed && awake() > 0) {
             long nowUs = nowUs();
             boolean unread = sockets.turns.state != State.RUNNING && nowUs - readUs > WATCH_EVERY_US / 2;
             collect(nowUs);
+            nudgeListener();
             for (TurnTaker taker : ready) {
-                if (unread || nowUs - taker.readySinceUs > WATCH_EVERY_US / 2) {
-                    call();
-                }
+                overdue += unread || nowUs - taker.readySinceUs > WATCH_EVERY_US / 2 ? 1 : 0;
             }
+        }
+        // A collector's pause makes everything overdue at once, and then one more thread is plenty.
+        reliefs = Math.min(overdue, 2 * reliefs + 1);
+        for (int relief = 0; relief < reliefs; relief++) {
+            call();
         }
         return !closed;
     }

@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.messages.proto.Urgency;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -249,7 +250,7 @@ final class Round {
         if (!script.far().puts().isEmpty()) {
             home.parcels.sendWhatIsDue();
         }
-        if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
+        if (transaction.work.urgency() == Urgency.SAFETY || (script.width() == 0 && !script.otherBuildings().isEmpty())) {
             tenure.log().hurry();
         }
     }

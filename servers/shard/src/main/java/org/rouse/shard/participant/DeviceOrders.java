@@ -231,6 +231,9 @@ final class DeviceOrders {
             }
             part.logged = true;
         });
+        if (prepare.getPrepare().getEffort().getUrgency() == Effort.Lane.SAFETY) {
+            tenure.log().hurry();
+        }
     }
 
     private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
