@@ -4,6 +4,7 @@ All figures are from a 32-core machine that other work kept at a load of 30 to 7
 trusted than wall time.
 
 ## The loop is not Netty's
+Loops and sockets [share their threads now](run-to-completion.md), and coordinators dial only those that they speak to.
 The radio's timers need about 0.1 ms, and a selector's timeout is in whole milliseconds. Netty's epoll transport would do,
 but only on Linux with a native library, and it would put a shard's work in the way of its sockets. A thread that parks
 ran 3,000 timers a median of 129 µs late (p99 501 µs) at a load of 50, without spinning. Most timers are deadlines that get
