@@ -3,7 +3,6 @@ package org.rouse.shard;
 import java.util.OptionalLong;
 import org.rouse.platform.Loop;
 import org.rouse.shard.leading.SlowCommits;
-import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.TookOver;

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.messages.proto.Urgency;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
@@ -250,7 +250,8 @@ final class Round {
         if (!script.far().puts().isEmpty()) {
             home.parcels.sendWhatIsDue();
         }
-        if (transaction.work.urgency() == Urgency.SAFETY || (script.width() == 0 && !script.otherBuildings().isEmpty())) {
+        if (transaction.work.urgency() == Urgency.SAFETY
+                || (script.width() == 0 && !script.otherBuildings().isEmpty())) {
             tenure.log().hurry();
         }
     }
