@@ -164,7 +164,10 @@ class SiteAloneTest {
         cluster.await(cluster.node(1)
                 .createToken(new TokenGrant("bob", TokenGrant.Role.OPERATOR, false), "another", "admin"));
 
+        cluster.withholdsDirectoryFrom = TestCluster.name(4);
         mendTheLine();
+        cluster.withholdsDirectoryFrom = "";
+        operator.waitS(2);
 
         assertThat(cluster.node(4).token("another")).isPresent();
         assertThat(cluster.node(4).token(BOB)).isEmpty();
