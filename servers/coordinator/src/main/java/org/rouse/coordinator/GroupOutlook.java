@@ -79,8 +79,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
         Leaderless own = group.logEnd();
         return census.isBehind()
                 || census.isLed(group.name())
-                || census.leaderless(group.name()).values().stream()
-                        .anyMatch(theirs -> Forcing.BY_LOG.compare(theirs, own) > 0);
+                || census.anyLeaderlessLog(group.name(), theirs -> Forcing.BY_LOG.compare(theirs, own) > 0);
     }
 
     private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {

@@ -16,6 +16,7 @@ import org.rouse.replication.store.NodeLog;
 /** The members that one node hosts, and the log that they share. Safe to call from any thread. */
 public final class ReplicaNode {
     private static final int MAX_MEMBERS = 9;
+    private static final int MANY_GROUPS = 32;
 
     private final Transport transport;
     private final SplittableRandom random;
@@ -91,7 +92,7 @@ public final class ReplicaNode {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides, sentry, outlook);
+        Seat seat = new Seat(group, initial, loop, transport, random.split(), running.size() > MANY_GROUPS ? sizes.forOneOfMany() : sizes, aides, sentry, outlook);
         return new GroupMember(seat, machine, log, halt, () -> stopped(group));
     }
 

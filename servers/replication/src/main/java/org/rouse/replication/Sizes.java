@@ -18,6 +18,11 @@ public record Sizes(int pieceBytes, long snapshotAfterBytes, int snapshotEveryEn
         }
     }
 
+    /** MicroRaft sets room aside for all the entries between two snapshots, which is a megabyte for each member at the usual size. */
+    Sizes forOneOfMany() {
+        return new Sizes(pieceBytes, snapshotAfterBytes, Math.min(snapshotEveryEntries, 20_000), segmentBytes);
+    }
+
     int maxUncommittedEntries() {
         return snapshotEveryEntries / 10;
     }

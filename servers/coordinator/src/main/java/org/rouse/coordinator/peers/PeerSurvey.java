@@ -46,6 +46,18 @@ public record PeerSurvey(Directory own, long mark, SortedMap<String, Heartbeat> 
                 .anyMatch(lead -> lead.getGroup().equals(group));
     }
 
+    /** Whether any replica of the group that has entries and no leader passes the test. */
+    public boolean anyLeaderlessLog(String group, Predicate<Leaderless> test) {
+        for (Heartbeat beat : kin().values()) {
+            for (Leaderless replica : beat.getLeaderlessList()) {
+                if (replica.getLastIndex() > 0 && replica.getGroup().equals(group) && test.test(replica)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** By node. */
     public SortedMap<String, Leaderless> leaderless(String group) {
         SortedMap<String, Leaderless> found = new TreeMap<>();
