@@ -69,6 +69,7 @@ final class Election {
     private int lastLedTerm;
     private boolean gaveWay;
     private boolean deferred;
+    private long waitedOutLagUs;
 
     private record Grant(long boot, boolean rejoined) {}
 
@@ -106,6 +107,7 @@ final class Election {
         lastLedTerm = raft.term();
         leaderHeardUs = atUs;
         gaveWay = false;
+        waitedOutLagUs = 0;
         dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US / 4);
     }
 
@@ -118,6 +120,12 @@ final class Election {
     }
 
     void tick() {
+        // A wait that began behind a replay of seconds must not outlast it by as much.
+        if (waitedOutLagUs > 0 && patience.lagUs() < waitedOutLagUs / 2) {
+            long beforeUs = dueUs;
+            waitFor(patience.candidacyUs());
+            dueUs = Math.min(dueUs, beforeUs);
+        }
         forsakeLeaderIfGone();
         if (seat.nowUs() < dueUs || isLoyal() || !store.isSynced()) {
             // A recovery needs every answer of two rounds, so one lost message must not cost it a whole term.
@@ -362,6 +370,7 @@ final class Election {
 
     /** Each term without a leader, after two, doubles the wait, so that slow disks and links get their answers in. */
     private void waitFor(long leastUs) {
+        waitedOutLagUs = patience.lagUs();
         int doublings = Math.max(0, Math.min(MAX_DOUBLINGS, raft.term() - lastLedTerm - 2));
         dueUs = seat.nowUs()
                 + ((leastUs + seat.random().nextLong(JITTER_US + 2 * patience.headStartUs())) << doublings);

@@ -78,13 +78,20 @@ final class RaftTimeouts {
         return links().roundTripUs() + 2 * store.syncUs();
     }
 
-    private Delays links() {
-        Delays worst = Delays.NONE;
+    /** The worst among the voters. */
+    long lagUs() {
         long lagUs = 0;
         for (String voter : raft.voters()) {
-            worst = worst.or(seat.transport().delays(voter));
             lagUs = Math.max(lagUs, seat.sentry().lagUs(voter));
         }
-        return new Delays(worst.roundTripUs() + lagUs, worst.jitterUs());
+        return lagUs;
+    }
+
+    private Delays links() {
+        Delays worst = Delays.NONE;
+        for (String voter : raft.voters()) {
+            worst = worst.or(seat.transport().delays(voter));
+        }
+        return new Delays(worst.roundTripUs() + lagUs(), worst.jitterUs());
     }
 }
