@@ -477,6 +477,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     @Override
     public boolean diskHangs() {
+        disk.probeIfIdle(failure -> {
+            if (failure != null) {
+                listener.fatal(DirectoryFile.cannotWrite(failure));
+            }
+        });
         return disk.hangs();
     }
 

@@ -15,6 +15,8 @@ final class WatchedDisk implements Disk {
 
     private static final long MOST_PATIENCE_US = 60_000_000;
 
+    private static final long IDLE_US = 3_000_000;
+
     private final Disk disk;
     private final LongSupplier nowUs;
     private final Backlog log = new Backlog();
@@ -42,6 +44,10 @@ final class WatchedDisk implements Disk {
             movedUs = nowUs.getAsLong();
         }
 
+        synchronized boolean isIdle() {
+            return changes == 0 && nowUs.getAsLong() - movedUs > IDLE_US;
+        }
+
         synchronized boolean isStuck() {
             long patienceUs = Math.min(PATIENCE_US + PATIENCE_US_A_BYTE * waitingBytes, MOST_PATIENCE_US);
             return changes > 0 && nowUs.getAsLong() - movedUs > patienceUs;
@@ -56,6 +62,13 @@ final class WatchedDisk implements Disk {
     /** Any thread may ask. */
     boolean hangs() {
         return log.isStuck() || bulk.isStuck();
+    }
+
+    /** A node at rest writes nothing that could hang. Deleting a file that is not there syncs the folder. */
+    void probeIfIdle(Done done) {
+        if (log.isIdle() && bulk.isIdle()) {
+            delete(Lane.BULK, "probe", done);
+        }
     }
 
     @Override

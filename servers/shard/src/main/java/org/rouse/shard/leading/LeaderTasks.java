@@ -55,9 +55,7 @@ public final class LeaderTasks {
 
     /** The way in for every message, timer and commit. It does nothing once the term is over. */
     public void run(Runnable event) {
-        if (!stopped) {
-            onEvent.run();
-        }
+        tasks.add(onEvent);
         runQuietly(event);
     }
 
