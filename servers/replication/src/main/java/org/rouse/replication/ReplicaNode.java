@@ -92,7 +92,16 @@ public final class ReplicaNode {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(group, initial, loop, transport, random.split(), running.size() > MANY_GROUPS ? sizes.forOneOfMany() : sizes, aides, sentry, outlook);
+        Seat seat = new Seat(
+                group,
+                initial,
+                loop,
+                transport,
+                random.split(),
+                running.size() > MANY_GROUPS ? sizes.forOneOfMany() : sizes,
+                aides,
+                sentry,
+                outlook);
         return new GroupMember(seat, machine, log, halt, () -> stopped(group));
     }
 

@@ -147,17 +147,20 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void begin(ArrayDeque<Change> queue, Change change) {
-        clock.after(syncUs / 2 + random.nextLong(syncUs + 1) + change.size() / BYTES_PER_US, () -> {
-            if (queue.peek() != change) {
-                return;
-            }
-            queue.remove();
-            IOException failure = finish(change);
-            if (!queue.isEmpty()) {
-                begin(queue, queue.element());
-            }
-            change.done.finished(failure);
-        });
+        // A probe changes nothing and draws nothing, so how often a node probes moves no other sync's time.
+        boolean isProbe = change.bytes == null && !files.containsKey(change.file);
+        clock.after(
+                (isProbe ? syncUs : syncUs / 2 + random.nextLong(syncUs + 1)) + change.size() / BYTES_PER_US, () -> {
+                    if (queue.peek() != change) {
+                        return;
+                    }
+                    queue.remove();
+                    IOException failure = finish(change);
+                    if (!queue.isEmpty()) {
+                        begin(queue, queue.element());
+                    }
+                    change.done.finished(failure);
+                });
     }
 
     private @Nullable IOException finish(Change change) {
