@@ -20,7 +20,7 @@ def next_release(running, folder, new_field):
 
     # The compiler copies the constant into every class that uses it.
     for source in ROOT.glob("*/*/src/main/java/**/*.java"):
-        if re.search(r"NEWEST_VERSION", text := source.read_text()):
+        if not source.is_relative_to(ROOT / "testbench") and re.search(r"NEWEST_VERSION", text := source.read_text()):
             (folder / "sources" / source.name).write_text(text.replace("NEWEST_VERSION = ", "NEWEST_VERSION = 1 + "))
     subprocess.run(["javac", "-nowarn", "-proc:none", "-cp", f"{jars}/*", "-d", folder / "classes", *(folder / "sources").iterdir()],
                    check=True)
