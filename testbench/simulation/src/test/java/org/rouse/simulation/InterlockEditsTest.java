@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -94,6 +95,29 @@ class InterlockEditsTest {
 
         assertThat(shop.moves()).endsWith("b1/lamp 0", "b1/lamp 1", "b1/fan 80");
         assertThat(shop.submit(DARKEN).getAnswer().getDecision().getDetail()).contains("the interlock dark");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, put", "false, true, put", "true, true, put", "true, false, hold", "false, true, hold"})
+    void aFanCanBeStoppedAfterARestoreThoughItsLampIsDead(boolean isNewCluster, boolean isRunning, String verb) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
+        shop.commit(LIGHT + "; then; " + RUN);
+        byte[] backup = shop.backUp();
+        shop.commit(isRunning ? RUN.replace("80", "60") : STOP + "; then; " + DARKEN);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.KILL, true);
+        if (isNewCluster) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        shop.resume();
+        shop.pass(120);
+        assertThat(shop.submit(RUN).getAnswer().getDecision().getDetail()).contains("the interlock dark");
+        shop.commit(STOP.replace("put", verb));
+        shop.pass(10);
+
+        assertThat(shop.moves()).filteredOn(move -> move.startsWith("b1/fan")).containsOnlyOnce("b1/fan 80").endsWith("b1/fan 0");
+        assertThat(shop.alarms("b1")).doesNotContain("waiting", "overdue", "dropped");
     }
 
     @Test

@@ -156,7 +156,7 @@ public final class InterlockJudge {
         return requireNonNull(outputs.get(place(op)));
     }
 
-    private static List<String> place(Op op) {
+    static List<String> place(Op op) {
         return List.of(op.getBag(), op.getEntry().getTuple().getFields(0).getText());
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.leading.Tenure;
@@ -63,15 +64,36 @@ public final class JoinOrder {
             if (!awaited.isEmpty()) {
                 texts.put(
                         device,
-                        "an interlock keeps it from joining, and so from all commands, until "
+                        "an interlock keeps it from joining, and so from all but safe commands, until "
                                 + awaited.iterator().next()
-                                + " has joined; mend that device, or take it out of the interlock");
+                                + " has joined; mend that device, or give this one a safe value");
             }
         }
         return texts;
     }
 
+    public boolean waits(String device) {
+        return !awaitedBy(device).isEmpty();
+    }
+
+    /** Whether the device would wait for nobody, if its snapshot had these commands of its own. */
+    public boolean wouldAdmit(String device, List<Op> commands) {
+        return awaitedBy(device, commands).isEmpty();
+    }
+
     private Set<String> awaitedBy(String device) {
+        return awaitedBy(device, List.of());
+    }
+
+    private PlayedOutput after(List<Op> commands, String device, Interlock.Term term) {
+        PlayedOutput output = status.output(device, term);
+        commands.stream()
+                .filter(op -> InterlockJudge.place(op).equals(List.of(device, term.point())))
+                .forEach(output::play);
+        return output;
+    }
+
+    private Set<String> awaitedBy(String device, List<Op> commands) {
         if (!tenure.state().device(device).mayJumpAtItsJoin()) {
             return Set.of();
         }
@@ -79,7 +101,7 @@ public final class JoinOrder {
         for (Interlock interlock : tenure.plan().interlocks().on(device)) {
             List<List<PlayedOutput>> terms = interlock.terms().stream()
                     .map(term -> term.devices().stream()
-                            .map(name -> status.output(name, term))
+                            .map(name -> after(commands, name, term))
                             .toList())
                     .toList();
             if (terms.stream()

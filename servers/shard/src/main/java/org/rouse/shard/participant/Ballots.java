@@ -88,6 +88,12 @@ final class Ballots {
                         .build());
     }
 
+    /** Counts an {@code ok} for a part that the device's snapshot will carry, once the log has the part's number. */
+    void waive(NumberedPart part) {
+        Vote vote = Vote.newBuilder().setNumber(part.number).setAsk(part.ask()).build();
+        tenure.log().afterCommit(() -> tenure.agenda().soon(() -> vote(part.device, vote)));
+    }
+
     /** For a number that the log has given out and no branch holds. */
     void tellOutcome(DeviceSpec device, long number) {
         PendingPart pending = tenure.state().device(device.getName()).pending().get(number);

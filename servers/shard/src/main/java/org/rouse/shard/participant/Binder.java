@@ -260,6 +260,7 @@ final class Binder {
         if (open != null) {
             return open;
         }
+        devices.values().removeIf(device -> reach.joinsBy(branch, device, effects));
         Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
         if (absence != null && absence.getPatienceMs() > 0) {
             promises.keepPlace(branch);

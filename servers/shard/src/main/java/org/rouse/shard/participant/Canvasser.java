@@ -40,8 +40,12 @@ final class Canvasser {
     private final DeviceOrders orders;
     private final Offers offers;
     private final SharedVotes sharing;
+    private final Reach reach;
+    private final Ballots ballots;
 
-    Canvasser(Tenure tenure, BagClaims claims, DeviceOrders orders, Offers offers, SharedVotes sharing) {
+    Canvasser(Tenure tenure, BagClaims claims, DeviceOrders orders, Offers offers, SharedVotes sharing, Reach reach, Ballots ballots) {
+ this.reach = reach;
+ this.ballots = ballots;
         this.tenure = tenure;
         this.claims = claims;
         this.orders = orders;
@@ -185,7 +189,11 @@ final class Canvasser {
         part.pins = part.served.stream().anyMatch(BagClaim::pins) && !part.locksTheVeryReadings();
         part.asked(tenure.steadyUs());
         tenure.trace().called(claim.branch.txn, claim.bag, part.number);
-        orders.ask(part);
+        if (reach.joinsBy(claim.branch, part.device, claim.effects)) {
+ ballots.waive(part);
+ } else {
+ orders.ask(part);
+}
     }
 
     private boolean isAging(NumberedPart part, Branch branch, int sensors) {

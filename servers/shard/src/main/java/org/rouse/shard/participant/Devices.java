@@ -270,7 +270,11 @@ public final class Devices implements Cells.Listener {
     /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
-            ballots.wiped(device);
+            if (joinOrder.waits(device.getName())) {
+                reach.keptFromJoining(device);
+            } else {
+                ballots.wiped(device);
+            }
             if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
                     || joinOrder.putsOff(device.getName())

@@ -94,7 +94,7 @@ public final class Participant {
         News news = new News();
         ballots = new Ballots(tenure, claims, orders, cells, sharing, news);
         Offers offers = new Offers(tenure, claims, orders, ballots);
-        canvasser = new Canvasser(tenure, claims, orders, offers, sharing);
+        canvasser = new Canvasser(tenure, claims, orders, offers, sharing, reach, ballots);
         devices = new Devices(
                 tenure,
                 claims,

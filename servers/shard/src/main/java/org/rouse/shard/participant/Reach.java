@@ -5,6 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.interlock.JoinOrder;
+import org.rouse.shard.state.Ops;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -31,6 +34,8 @@ final class Reach {
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
     private final Map<String, Long> answered = new HashMap<>();
+    private final Map<String, Long> askedToJoin = new HashMap<>();
+    private final JoinOrder joinOrder;
     private final Unanswered unanswered = new Unanswered();
     private final Pings pings = new Pings();
     private final WindowSearches searches = new WindowSearches();
@@ -39,6 +44,26 @@ final class Reach {
         this.tenure = tenure;
         this.cells = cells;
         this.orders = orders;
+        joinOrder = new JoinOrder(tenure);
+    }
+
+    /**
+     * Whether an interlock keeps the device from joining, and these effects only give it commands that let it join. It cannot vote
+     * before it has joined, so its recent request to join stands for its vote, and its snapshot carries the commands.
+     */
+    boolean joinsBy(Branch branch, DeviceSpec device, List<Effect> effects) {
+        Long askedUs = askedToJoin.get(device.getName());
+        if (askedUs == null || tenure.steadyUs() - askedUs > PROBE_EVERY_US || !joinOrder.waits(device.getName())) {
+            return false;
+        }
+        List<Effect> own = effects.stream().filter(effect -> effect.bag().equals(device.getName())).toList();
+        return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Claim)
+                && joinOrder.wouldAdmit(device.getName(), own.stream().map(effect -> Ops.op(effect, 0, branch.urgency)).toList());
+    }
+
+    void keptFromJoining(DeviceSpec device) {
+        askedToJoin.put(device.getName(), tenure.steadyUs());
+        tenure.wakeups().signal(device.getName());
     }
 
     /** Seeks those of the devices that could not vote now, and says why the branch must wait; or null. */
@@ -166,6 +191,7 @@ final class Reach {
             pings.forget(to);
             answered.remove(from);
             answered.remove(to);
+            askedToJoin.remove(to);
         });
     }
 
