@@ -14,6 +14,8 @@ FAN_ID = "f4:ce:36:00:1a:2b:3c:4d"
 LAMPS = 40
 STACKS, STACK = 24, 12
 APART = ("x/ward/det-1", "x/ward/fan", "x/skid/valve", "y/skid/pump")  # Each has a process of its own.
+PLANTS = ("x/plant-1", "x/plant-2")
+PLANT_APART = ("x/plant-1/pump", "x/plant-1/valve")  # These too, and they append to one file, which orders their moves.
 LINGER_S = 20
 LOOP_ENDS = 1000
 
@@ -112,9 +114,26 @@ do
 end
 """
 
+INTERLOCKS = """
+never pump-against-valve for plant in x/plant-*
+  {plant}/pump ("position", > 0)
+  {plant}/valve ("position", < 10)
+  exempt burst
+end
+
+rule burst
+  priority safety
+when
+  get x/desk ("burst", ?n)
+do
+  put x/plant-1/valve ("position", ?n)
+end
+"""
+
 
 class Annex:
-    def __init__(self):
+    def __init__(self, has_interlocks):
+        self.has_interlocks = has_interlocks
         self.drive = DriveUnit()
         self.buildings = ["x", "y"]
         self.fan, self.out_of_service, self.more_rules = "x/ward/fan", set(), ""
@@ -145,6 +164,8 @@ class Annex:
             add(f"x/stack-{stack}/lamp-{n}", "level", "actuator")
         for name in ("x/lab/damper", "y/lab/fan", "x/skid/valve", "y/skid/pump"):
             add(name, "position", "actuator", {"mains": "yes"})
+        for plant, name in itertools.product(PLANTS, ("pump", "valve")):
+            add(f"{plant}/{name}", "position", "actuator")
         add("x/lab/gauge", "pascal", "sensor", {"mains": "yes"})
         add("x/ward/blind", "position", "actuator")
         add("x/ward/bell", "press", "event", initial="", expires_s="never")
@@ -155,7 +176,7 @@ class Annex:
         return {"gateways.csv": [{"gateway": GATEWAY}], "devices.csv": devices, "points.csv": points}
 
     def rules(self):
-        return RULES + self.more_rules
+        return RULES + INTERLOCKS * self.has_interlocks + self.more_rules
 
     def place(self, cluster, folder, ports):
         """Makes its nodes, and returns them."""
@@ -170,8 +191,10 @@ class Annex:
             )
 
         self.gateway = cluster.gateway("annex-gateway", [GATEWAY], radio)
-        self.cell = devices("annex-cell", f"--cell={GATEWAY}", f"--elsewhere={','.join(APART)}")
-        self.apart = {name: devices(f"annex-{name.rpartition('/')[2]}", f"--device={name}") for name in APART}
+        self.cell = devices("annex-cell", f"--cell={GATEWAY}", f"--elsewhere={','.join(APART + PLANT_APART)}")
+        self.apart = {name: devices(f"annex-{name.replace('/', '-')}", f"--device={name}") for name in APART + PLANT_APART}
+        for name in PLANT_APART:
+            self.apart[name].output = self.apart[PLANT_APART[0]].output
         return [self.gateway, self.cell, *self.apart.values()]
 
     def start(self):
@@ -194,12 +217,20 @@ class Annex:
     def sense(self, device, point, value):
         self.apart.get(device, self.cell).type_line(f"{device} {point} {value}")
 
+    def _printed(self, event, device):
+        """Each such line of the file to which the device prints."""
+        lines = self.apart.get(device, self.cell).output.read_text().split("\n")[:-1]
+        return [line for line in map(json.loads, lines) if line.get("event") == event]
+
     def lines(self, event, prefix):
         """The tuples of each such line that the devices under this name have printed."""
-        node = self.apart.get(prefix, self.cell)
-        lines = (json.loads(line) for line in node.output.read_text().split("\n")[:-1])
-        return [line["tuple"] for line in lines if line.get("event") == event and line["device"].startswith(prefix)]
+        return [line["tuple"] for line in self._printed(event, prefix) if line["device"].startswith(prefix)]
+
+    def moves(self, *devices):
+        """(device, position) for each move of devices that print to one file, in order."""
+        acts = (line for line in self._printed("act", devices[0]) if line["device"] in devices)
+        return [(line["device"], int(line["tuple"].strip("()").split()[-1])) for line in acts]
 
     def positions(self, device):
         """Each position that it has moved to."""
-        return [int(text.strip("()").split()[-1]) for text in self.lines("act", device)]
+        return [position for _, position in self.moves(device)]

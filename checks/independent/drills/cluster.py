@@ -143,4 +143,4 @@ def forced_recovery(desk):
 
 
 DRILLS = (new_building, damaged_disk, silent_coordinator, secrets, no_certificate)
-LAST_DRILLS = (after_the_restore, lost_log, forced_recovery)
+LAST_DRILLS = (lost_log, forced_recovery)

@@ -11,6 +11,7 @@ from .plant import BOUND_S, STILL_S
 DAMPER, FAN, VALVE, PUMP = "x/lab/damper", "y/lab/fan", "x/skid/valve", "y/skid/pump"
 LOOK_EVERY_S = 0.02
 VOTE_ARRIVES_S = 0.7
+RETRY_S = 6
 
 
 def _put(device, position):
@@ -102,6 +103,28 @@ def rule_under_a_hold(desk):
     desk.commit('get x/desk ("vent", _)')
 
 
+def safety_stands(desk):
+    """A rule and a request wait for a person's hold, which a `safety` `put` then ends. The second time the leaders change first."""
+    for buildings in ("", "yx"):
+        base, held, purge, lesser, safe = (desk.record.stamp() for _ in range(5))
+        desk.carry_out(_put(DAMPER, base), _put(FAN, base), priority="safety")
+        desk.carry_out(_hold(FAN, held, f" as client:h{held}"), priority="manual")
+        desk.commit(f'put x/desk ("purge", {purge})')
+        time.sleep(STILL_S)
+        for building in buildings:
+            desk.fail_over(building)
+        with ThreadPoolExecutor(1) as pool, desk.cluster.api(PATIENCE_S) as api:
+            waiting = pool.submit(desk.send, desk.request(_put(DAMPER, lesser), _put(FAN, lesser), deadline_ms=20_000), api)
+            time.sleep(STILL_S)
+            desk.carry_out(_put(FAN, safe), priority="safety")
+            desk.expect("safety-stands", "the request that waited", waiting.result()["end"], "aborted:nok", "aborted:failover")
+        for building in buildings:
+            desk.fail_over(building)
+        time.sleep(RETRY_S + STILL_S)
+        desk.expect("safety-stands", f"the outputs, after failovers of `{buildings}`", _standing(desk), [base, safe])
+        desk.commit('get x/desk ("purge", _)')
+
+
 def holds_together(desk):
     _play_stage(desk, 2, is_pump_timed=True, pump_off_s=None)
 
@@ -180,4 +203,4 @@ def _commit_without_the_pump(desk, pool, lines, off_s):
 
 
 UNDER_FIRE = (hold_in_the_way, holds_together)
-DRILLS = (rule_under_a_hold, late_pump)
+DRILLS = (rule_under_a_hold, safety_stands, late_pump)

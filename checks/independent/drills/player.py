@@ -5,19 +5,19 @@ import traceback
 
 from drive.node import Stuck
 
-from . import alarms, cluster, doubt, edits, holds, plant, rationing, requests
+from . import alarms, cluster, doubt, edits, holds, interlocks, plant, rationing, requests, rest
 
-NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE
+NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE + interlocks.UNDER_FIRE
 UNDER_FIRE = requests.DRILLS + NEED_VERSION_4
-UNDER_LOAD = holds.DRILLS + alarms.DRILLS + edits.DRILLS + plant.DRILLS + doubt.DRILLS + rationing.DRILLS + cluster.DRILLS
-LAST = cluster.LAST_DRILLS + rationing.LAST_DRILLS
+UNDER_LOAD = sum((each.DRILLS for each in (holds, alarms, edits, interlocks, rest, plant, doubt, rationing, cluster)), ())
+LAST = (cluster.after_the_restore,) + interlocks.LAST_DRILLS + cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
 def name_of(drill):
     return drill.__name__.replace("_", "-")
 
 
-NAMES = tuple(map(name_of, UNDER_FIRE + UNDER_LOAD + LAST))
+NAMES = tuple(dict.fromkeys(map(name_of, UNDER_FIRE + UNDER_LOAD + LAST)))
 
 
 class Player:

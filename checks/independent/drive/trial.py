@@ -40,7 +40,8 @@ PLANT_FIRINGS_A_SECOND = 4
 class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
-        self._campus = Campus(options.buildings, options.cells, options.rooms, Annex() if options.drills else None)
+        annex = Annex(has_interlocks=not options.upgrade_from) if options.drills else None
+        self._campus = Campus(options.buildings, options.cells, options.rooms, annex)
         self._cluster = Cluster(
             self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process,
             range(*options.ports), Clocks(folder, record, say) if options.clocks else None,

@@ -34,8 +34,8 @@ def explicit_result(history):
             yield f"{key} waited {answers[0]['t'] - request['t']:.1f} s for its outcome"
     for report in history.reports:
         body = report["body"]
-        names_safety = body.get("rule") and "safety" in (body.get("detail") or "")
-        is_superseded = (body.get("follows") or names_safety) and (body["outcome"], body["reason"]) == ("aborted", "superseded")
+        # No rule of this load commands an output that takes holds, so none may be superseded.
+        is_superseded = body.get("follows") and (body["outcome"], body["reason"]) == ("aborted", "superseded")
         is_missed = body.get("rule") and (body["outcome"], body["reason"]) == ("aborted", "missed")
         is_known = is_superseded or is_missed or body["reason"] in REASONS.get(body["outcome"], ())
         if not is_known or body["outcome"] != "committed" and body["ops"]:

@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    alarms, backups, batteries, bounds, cases, devices, holds, keys, missed, order, progress, reports, rules, sent, service,
-    stages, stale, together, tuples, upkeep,
+    alarms, backups, batteries, bounds, cases, devices, holds, interlocks, keys, missed, order, progress, reports, rules, sent,
+    service, stages, stale, together, tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -31,7 +31,10 @@ NEED_AN_END = {
     holds.highest_hold_wins, holds.long_hold_lasts,
 }
 # Only drills give the evidence for these, so a run without that kind of entry has no verdict on them.
-OF_DRILLS = {together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall"}
+OF_DRILLS = {
+    together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall",
+    interlocks.interlocks_hold: "interlocked",
+}
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
 

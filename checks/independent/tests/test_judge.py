@@ -22,6 +22,10 @@ class Keys(Case):
         self.story.abort("k", 10, 'get a/pool ("x", 1)', reason=None)
         self.breaks("explicit-result")
 
+    def test_a_rule_that_no_hold_can_stop_cannot_be_superseded(self):
+        self.story.fail("air", 10, "superseded", detail="meanwhile the safety rule smoke commanded")
+        self.breaks("explicit-result")
+
     def test_a_request_cannot_be_superseded(self):
         self.story.abort("k", 10, 'get a/pool ("x", 1)', reason="superseded")
         self.breaks("explicit-result")
