@@ -31,7 +31,7 @@ So a `release` is judged like any command. Comparing the lengths of timed holds 
 - **Whether a brief hold has ended.** Its device reports nothing, and one without power stays where it was. So it is probed, and only when a command depends on that. The price is 2 s after the hold's end: one for the hold's own lag, and one for the age of a gateway's answer.
   A report of each end would cost every door pulse a frame, and new firmware.
 - **That a snapshot is a jump.** After a restore devices join in any order. The first version let the pump wait 60 s for its valve, and then join with an alarm. That is Rouse breaking an interlock, so it now waits for good.
-  But a pump that has not joined cannot be stopped either. So a plain pause, whose snapshots move nothing new, makes nobody wait, and that needs one logged flag.
+  It was a wrong guess that only a restore makes outputs jump; see [the bug](bug-interlock-broken-without-a-commit.md).
 - **How to stop a pump that waits to join.** At first it took no command. Its request to join now stands for its vote on a command that ends the wait, and its snapshot carries the part.
   Joining it with the asked value before the decision would act before a commit. Joining it at a safe value after some time would open a valve whose pump is dead. Leaving it where it stands needs a position that the radio cannot tell.
   The price is that it cannot say `nok`, as with any snapshot.

@@ -10,8 +10,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -77,9 +77,7 @@ class InterlockEditsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestoreMovesTheSafeOutputFirstHoweverLongThatTakes(boolean isNewCluster) throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
-        shop.commit(LIGHT + "; then; " + RUN);
+        Workshop shop = running();
         byte[] backup = shop.backUp();
         shop.commit(STOP + "; then; " + DARKEN);
         shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.JAM, true);
@@ -99,10 +97,9 @@ class InterlockEditsTest {
 
     @ParameterizedTest
     @CsvSource({"false, false, put", "false, true, put", "true, true, put", "true, false, hold", "false, true, hold"})
-    void aFanCanBeStoppedAfterARestoreThoughItsLampIsDead(boolean isNewCluster, boolean isRunning, String verb) throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
-        shop.commit(LIGHT + "; then; " + RUN);
+    void aFanCanBeStoppedAfterARestoreThoughItsLampIsDead(boolean isNewCluster, boolean isRunning, String verb)
+            throws IOException {
+        Workshop shop = running();
         byte[] backup = shop.backUp();
         shop.commit(isRunning ? RUN.replace("80", "60") : STOP + "; then; " + DARKEN);
         shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.KILL, true);
@@ -116,15 +113,64 @@ class InterlockEditsTest {
         shop.commit(STOP.replace("put", verb));
         shop.pass(10);
 
-        assertThat(shop.moves()).filteredOn(move -> move.startsWith("b1/fan")).containsOnlyOnce("b1/fan 80").endsWith("b1/fan 0");
+        assertThat(shop.moves())
+                .filteredOn(move -> move.startsWith("b1/fan"))
+                .containsOnlyOnce("b1/fan 80")
+                .endsWith("b1/fan 0");
         assertThat(shop.alarms("b1")).doesNotContain("waiting", "overdue", "dropped");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewEpochOnOldDisksMovesTheSafeOutputFirst(boolean compares) throws IOException {
+        Workshop shop = running();
+        shop.campus.copyDisks();
+        shop.commit(STOP + "; then; " + DARKEN);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.JAM, true);
+        shop.loseCoordinators(Action.ROLLBACK);
+        shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "old disks"));
+        if (compares) {
+            assertThat(shop.findings()).contains("b1/fan DIFFERS speed 80");
+        }
+        shop.resume();
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.JAM, false);
+        shop.pass(90);
+
+        assertThat(shop.moves()).endsWith("b1/lamp 0", "b1/lamp 1", "b1/fan 80");
+    }
+
+    @Test
+    void aFanThatAgreesWithTheStoreJoinsThoughItsLampIsDeadAndTheLeaderHasChanged() throws IOException {
+        Workshop shop = running();
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.KILL, true);
+        shop.restore(shop.backUp());
+        assertThat(shop.findings()).containsExactly("b1/lamp UNHEARD");
+        shop.restartLeaderOf("b1");
+        shop.resume();
+
+        assertThat(shop.snapshots("b1/fan")).hasSize(2);
+    }
+
+    @Test
+    void aBackupThatBreaksAnInterlockMovesItsOutputsOnlyOnceThatIsSafe() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit(RUN);
+        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
+        byte[] backup = shop.backUp();
+        shop.commit(STOP);
+        shop.restore(backup);
+        shop.resume();
+        assertThat(shop.moves()).endsWith("b1/fan 0");
+        assertThat(shop.alarms("b1")).contains("interlock", "waiting");
+
+        shop.commit(LIGHT);
+        shop.pass(30);
+        assertThat(shop.moves()).endsWith("b1/fan 0", "b1/lamp 1", "b1/fan 80");
     }
 
     @Test
     void aFanCanBeStoppedAfterAPauseThoughItsLampIsDead() throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
-        shop.commit(LIGHT + "; then; " + RUN);
+        Workshop shop = running();
         shop.campus.fault(FaultLine.Target.DEVICE, "b1/lamp", Action.KILL, true);
         shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
         shop.resume();
@@ -154,6 +200,13 @@ class InterlockEditsTest {
         assertThat(Release.CURRENT.isReadableAt(
                         3, BuildingPlan.newBuilder().addInterlocks(spec).build()))
                 .isFalse();
+    }
+
+    private Workshop running() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("bag b1/purges", NEVER + "bag b1/purges"));
+        shop.commit(LIGHT + "; then; " + RUN);
+        return shop;
     }
 
     private static String detail(EditedCampus site, String lines) {

@@ -20,6 +20,7 @@ import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -673,9 +674,7 @@ class WiredFanTest {
 
     @Test
     void aWiredFanThatIsStartedAtItsPanelBreaksItsInterlockAndKeepsTheDamperFromShutting() {
-        Map<String, String> files = new HashMap<>(FILES);
-        files.put("rules/b.rules", "never choked; b1/fan (\"speed\", > 0); b1/damper (\"position\", < 10); end");
-        site.await(site.campus.apply(SiteFiles.of(files)));
+        interlockFanAndDamper();
         decide(
                 "put b1/damper (\"position\", 50); then; put b1/fan (\"speed\", 80); then; put b1/fan (\"speed\", 0); then; put b1/damper (\"position\", 0)");
         site.pass(3);
@@ -691,6 +690,35 @@ class WiredFanTest {
         assertThat(decide("put b1/damper (\"position\", 50)").getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(decide("put b1/damper (\"position\", 0)").getDetail())
                 .contains("the interlock choked", "manual override");
+    }
+
+    @Test
+    void aFanIsNotHandedBackAgainstItsShutDamper() {
+        decide("put b1/fan (\"speed\", 80)");
+        site.pass(3);
+        drive.registers.put("HOLDING 1", 0);
+        site.pass(4);
+        interlockFanAndDamper();
+        site.pass(4);
+        ShardRequest.Builder handBack =
+                ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice(FAN));
+
+        String refusal = site.ask("b1", handBack).getMistake();
+        site.pass(3);
+        assertThat(drive.holding(1)).isZero();
+        assertThat(refusal).contains("the interlock choked", "b1/damper stands at");
+
+        decide("put b1/damper (\"position\", 50)");
+        site.pass(3);
+        site.ask("b1", handBack);
+        site.pass(3);
+        assertThat(drive.holding(1)).isEqualTo(800);
+    }
+
+    private void interlockFanAndDamper() {
+        Map<String, String> files = new HashMap<>(FILES);
+        files.put("rules/b.rules", "never choked; b1/fan (\"speed\", > 0); b1/damper (\"position\", < 10); end");
+        site.await(site.campus.apply(SiteFiles.of(files)));
     }
 
     private void changeTheDemandWhileTheDamperIsSlowToVote() {

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Op;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.PriorityLayers;
@@ -63,7 +65,51 @@ public final class InterlockStatus {
         return output.standsUnsafe() ? "holds" : output.risk() != null ? "may hold" : "safe";
     }
 
-    PlayedOutput output(String device, Interlock.Term term) {
+    /** Why the device, which stands elsewhere, may not be moved to what is commanded; or null. */
+    public @Nullable String objectionToMoving(String device) {
+        for (Interlock interlock : state.plan().interlocks().on(device)) {
+            List<List<PlayedOutput>> terms = outputs(interlock, List.of());
+            if (isEndangeredBy(device, terms)) {
+                return "the interlock " + interlock.name() + " forbids what " + device + " is commanded"
+                        + terms.stream()
+                                .flatMap(List::stream)
+                                .filter(output -> !output.device.equals(device))
+                                .map(PlayedOutput::risk)
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .map(risk -> " while " + risk.words() + "; first make that safe")
+                                .orElse("");
+            }
+        }
+        return null;
+    }
+
+    /** Whether one of the device's commands is unsafe while each term may hold. */
+    static boolean isEndangeredBy(String device, List<List<PlayedOutput>> terms) {
+        return terms.stream()
+                        .flatMap(List::stream)
+                        .anyMatch(output -> output.device.equals(device) && output.isCommandedUnsafe())
+                && terms.stream().allMatch(term -> term.stream().anyMatch(output -> output.risk() != null));
+    }
+
+    /** The outputs of each term, as they would be after these commands. */
+    List<List<PlayedOutput>> outputs(Interlock interlock, List<Op> commands) {
+        return interlock.terms().stream()
+                .map(term -> term.devices().stream()
+                        .map(name -> after(commands, name, term))
+                        .toList())
+                .toList();
+    }
+
+    private PlayedOutput after(List<Op> commands, String device, Interlock.Term term) {
+        PlayedOutput output = output(device, term);
+        commands.stream()
+                .filter(op -> InterlockJudge.place(op).equals(List.of(device, term.point())))
+                .forEach(output::play);
+        return output;
+    }
+
+    private PlayedOutput output(String device, Interlock.Term term) {
         return new PlayedOutput(device, term, outlook(device, term));
     }
 

@@ -7,15 +7,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.rouse.messages.proto.Op;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.messages.proto.Alarm;
-import org.rouse.rules.Interlock;
+import org.rouse.messages.proto.Op;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 
 /**
- * Orders the joins after a restore, in which each device moves straight to its snapshot. One that would make an interlock's output unsafe
- * waits for those that make another of its terms safe.
+ * Orders the joins of a new epoch, in which each device moves straight to its snapshot. One that would make an interlock's output unsafe
+ * waits for those that make another of its terms safe. If the store itself breaks the interlock, it waits for a command that mends that.
  */
 public final class JoinOrder {
     private final Tenure tenure;
@@ -28,6 +29,9 @@ public final class JoinOrder {
 
     /** Whether the device's request to join is to go unanswered. It will ask again. Of some that wait for each other, the first to ask goes. */
     public boolean putsOff(String device) {
+        if (wouldBreak(device, List.of())) {
+            return true;
+        }
         ArrayDeque<String> open = new ArrayDeque<>(awaitedBy(device));
         if (open.isEmpty()) {
             return false;
@@ -61,7 +65,11 @@ public final class JoinOrder {
         Map<String, String> texts = new TreeMap<>();
         for (String device : tenure.plan().interlocks().devices()) {
             Set<String> awaited = awaitedBy(device);
-            if (!awaited.isEmpty()) {
+            if (wouldBreak(device, List.of())) {
+                texts.put(
+                        device,
+                        "the stored commands break an interlock, so it has not been given them; give one of that interlock's outputs a safe value");
+            } else if (!awaited.isEmpty()) {
                 texts.put(
                         device,
                         "an interlock keeps it from joining, and so from all but safe commands, until "
@@ -73,50 +81,46 @@ public final class JoinOrder {
     }
 
     public boolean waits(String device) {
-        return !awaitedBy(device).isEmpty();
+        return !wouldAdmit(device, List.of());
     }
 
     /** Whether the device would wait for nobody, if its snapshot had these commands of its own. */
     public boolean wouldAdmit(String device, List<Op> commands) {
-        return awaitedBy(device, commands).isEmpty();
+        return awaitedBy(device, commands).isEmpty() && !wouldBreak(device, commands);
     }
 
     private Set<String> awaitedBy(String device) {
         return awaitedBy(device, List.of());
     }
 
-    private PlayedOutput after(List<Op> commands, String device, Interlock.Term term) {
-        PlayedOutput output = status.output(device, term);
-        commands.stream()
-                .filter(op -> InterlockJudge.place(op).equals(List.of(device, term.point())))
-                .forEach(output::play);
-        return output;
+    private boolean wouldBreak(String device, List<Op> commands) {
+        return tenure.state().device(device).mayDiffer()
+                && endangeredBy(device, commands)
+                        .anyMatch(terms -> terms.stream().noneMatch(JoinOrder::isCommandedSafe));
     }
 
     private Set<String> awaitedBy(String device, List<Op> commands) {
+        return endangeredBy(device, commands)
+                .flatMap(List::stream)
+                .filter(JoinOrder::isCommandedSafe)
+                .flatMap(List::stream)
+                .map(output -> output.device)
+                .filter(other ->
+                        !other.equals(device) && !tenure.state().device(other).hasTakenItsSnapshot())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** For each interlock that the device's join could break, the outputs of each of its terms. */
+    private Stream<List<List<PlayedOutput>>> endangeredBy(String device, List<Op> commands) {
         if (!tenure.state().device(device).mayJumpAtItsJoin()) {
-            return Set.of();
+            return Stream.empty();
         }
-        Set<String> awaited = new TreeSet<>();
-        for (Interlock interlock : tenure.plan().interlocks().on(device)) {
-            List<List<PlayedOutput>> terms = interlock.terms().stream()
-                    .map(term -> term.devices().stream()
-                            .map(name -> after(commands, name, term))
-                            .toList())
-                    .toList();
-            if (terms.stream()
-                            .flatMap(List::stream)
-                            .anyMatch(output -> output.device.equals(device) && output.isCommandedUnsafe())
-                    && terms.stream().allMatch(term -> term.stream().anyMatch(output -> output.risk() != null))) {
-                terms.stream()
-                        .filter(term -> term.stream().noneMatch(PlayedOutput::isCommandedUnsafe))
-                        .flatMap(List::stream)
-                        .map(output -> output.device)
-                        .filter(other -> !other.equals(device)
-                                && !tenure.state().device(other).hasTakenItsSnapshot())
-                        .forEach(awaited::add);
-            }
-        }
-        return awaited;
+        return tenure.plan().interlocks().on(device).stream()
+                .map(interlock -> status.outputs(interlock, commands))
+                .filter(terms -> InterlockStatus.isEndangeredBy(device, terms));
+    }
+
+    private static boolean isCommandedSafe(List<PlayedOutput> term) {
+        return term.stream().noneMatch(PlayedOutput::isCommandedUnsafe);
     }
 }

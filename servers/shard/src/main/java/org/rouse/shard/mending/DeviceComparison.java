@@ -25,6 +25,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Compared;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.state.ActuatorHolds;
@@ -282,6 +283,15 @@ final class DeviceComparison {
         running.remove(inquiry.device.getName());
         waiting--;
         agreeing += inquiry.agrees ? 1 : 0;
+        String name = inquiry.device.getName();
+        if (tenure.plan().interlocks().names(name)) {
+            boolean keepsItsHolds = tenure.state().epoch().droppedHolds().stream()
+                    .noneMatch(hold -> hold.getBag().equals(name));
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setCompared(
+                                    Compared.newBuilder().setDevice(name).setAgrees(inquiry.agrees && keepsItsHolds)));
+        }
         startNext(inquiry.device.getCell());
     }
 }

@@ -43,9 +43,16 @@ final class Canvasser {
     private final Reach reach;
     private final Ballots ballots;
 
-    Canvasser(Tenure tenure, BagClaims claims, DeviceOrders orders, Offers offers, SharedVotes sharing, Reach reach, Ballots ballots) {
- this.reach = reach;
- this.ballots = ballots;
+    Canvasser(
+            Tenure tenure,
+            BagClaims claims,
+            DeviceOrders orders,
+            Offers offers,
+            SharedVotes sharing,
+            Reach reach,
+            Ballots ballots) {
+        this.reach = reach;
+        this.ballots = ballots;
         this.tenure = tenure;
         this.claims = claims;
         this.orders = orders;
@@ -190,10 +197,10 @@ final class Canvasser {
         part.asked(tenure.steadyUs());
         tenure.trace().called(claim.branch.txn, claim.bag, part.number);
         if (reach.joinsBy(claim.branch, part.device, claim.effects)) {
- ballots.waive(part);
- } else {
- orders.ask(part);
-}
+            ballots.waive(part);
+        } else {
+            orders.ask(part);
+        }
     }
 
     private boolean isAging(NumberedPart part, Branch branch, int sensors) {

@@ -10,6 +10,7 @@ import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.interlock.InterlockStatus;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Standings;
 
@@ -31,6 +32,7 @@ public final class HandBacks {
     public void request(HandBack order, Consumer<ShardReply> reply) {
         DeviceSpec device = tenure.plan().devices().get(order.getDevice());
         ShardReply.Builder answer = ShardReply.newBuilder();
+        String objection = new InterlockStatus(tenure).objectionToMoving(order.getDevice());
         if (device == null) {
             answer.setNotFound("the site has no device " + Names.quoted(order.getDevice()));
         } else if (order.getBy().length() > Limits.NAME_CHARS) {
@@ -48,6 +50,8 @@ public final class HandBacks {
             answer.setMistake(device.getName() + " or its gateway does not answer; hand it back when it has returned");
         } else if (tenure.state().device(device.getName()).condition() != Fitness.OVERRIDE) {
             answer.setExplanation(Explanation.getDefaultInstance());
+        } else if (objection != null) {
+            answer.setMistake(objection);
         } else {
             tenure.recordAction(order.getBy(), "hand-back", device.getName(), "");
             tenure.log()

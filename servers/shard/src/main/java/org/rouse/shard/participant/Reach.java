@@ -5,15 +5,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.rules.matching.Effect;
-import org.rouse.shard.interlock.JoinOrder;
-import org.rouse.shard.state.Ops;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
 
 /**
  * Which devices could vote now. One that could not is sought alone, with nothing held and nobody else woken. All of
@@ -56,9 +56,15 @@ final class Reach {
         if (askedUs == null || tenure.steadyUs() - askedUs > PROBE_EVERY_US || !joinOrder.waits(device.getName())) {
             return false;
         }
-        List<Effect> own = effects.stream().filter(effect -> effect.bag().equals(device.getName())).toList();
+        List<Effect> own = effects.stream()
+                .filter(effect -> effect.bag().equals(device.getName()))
+                .toList();
         return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Claim)
-                && joinOrder.wouldAdmit(device.getName(), own.stream().map(effect -> Ops.op(effect, 0, branch.urgency)).toList());
+                && joinOrder.wouldAdmit(
+                        device.getName(),
+                        own.stream()
+                                .map(effect -> Ops.op(effect, 0, branch.urgency))
+                                .toList());
     }
 
     void keptFromJoining(DeviceSpec device) {

@@ -48,7 +48,7 @@ final class DeviceFacts {
         device.joinedBlind = state.factVersion >= 4 && device.incarnation > 0 && device.beforeResume == null;
         device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
-        device.restored = false;
+        device.mayDiffer = false;
         state.heard.forget(name);
         device.nonce = joined.getNonce();
         device.leftStanding = device.fits() ? List.of() : device.leftStanding;

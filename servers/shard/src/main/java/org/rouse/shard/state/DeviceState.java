@@ -30,7 +30,7 @@ public final class DeviceState {
     long nonce;
     boolean mustJoin;
     boolean joinedBlind;
-    boolean restored;
+    boolean mayDiffer;
     boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
@@ -101,7 +101,7 @@ public final class DeviceState {
         nonce = other.nonce;
         mustJoin = other.mustJoin;
         joinedBlind = other.joinedBlind;
-        restored = other.restored;
+        mayDiffer = other.mayDiffer;
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
@@ -133,7 +133,7 @@ public final class DeviceState {
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
         joinedBlind = image.getJoinedBlind();
-        restored = image.getRestored();
+        mayDiffer = image.getMayDiffer();
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
@@ -170,7 +170,7 @@ public final class DeviceState {
                 .setNonce(nonce)
                 .setMustJoin(mustJoin)
                 .setJoinedBlind(joinedBlind)
-                .setRestored(restored)
+                .setMayDiffer(mayDiffer)
                 .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)
                 .setSampledSteadyUs(sampledUs)
@@ -214,9 +214,14 @@ public final class DeviceState {
         return mustJoin;
     }
 
-    /** Whether its next snapshot may move an interlocked output as no commit has: it is from a backup, or for another unit. */
+    /** Whether a new epoch has begun since it last joined, and no comparison has found it to stand as the store says. */
+    public boolean mayDiffer() {
+        return mayDiffer;
+    }
+
+    /** Whether its next snapshot may move an interlocked output as no commit has: the store may differ, or it is another unit. */
     public boolean mayJumpAtItsJoin() {
-        return mustJoin && (restored || beforeResume == null);
+        return mustJoin && (mayDiffer || beforeResume == null);
     }
 
     /** Whether another building's shard may still serve its unit. It is in no roster meanwhile. */

@@ -156,6 +156,7 @@ final class MendingFacts {
     private static void begin(ShardState state, Epoch epoch) {
         state.devices.values().forEach(device -> {
             device.nextNumber = Math.max(device.nextNumber, epoch.leastPartNumber());
+            device.mayDiffer = state.factVersion >= 4;
         });
         state.shelves.feed().startAfresh(epoch.leastFeedCursor());
     }
@@ -249,7 +250,7 @@ final class MendingFacts {
         DeviceState device = state.device(name);
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
-        device.restored = state.plan.interlocks().names(name);
+        device.mayDiffer = state.factVersion >= 4;
         device.holds = ActuatorHolds.NONE;
         device.safetyCommands = SafetyCommands.shifted(image.getSafetyCommandsList(), steadyUs);
         if (state.factVersion >= 3) {

@@ -142,6 +142,9 @@ public final class ShardState {
                 device(fact.getBooked().getDevice()).booked =
                         fact.getBooked().toBuilder().clearDevice().build();
             case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
+            case COMPARED ->
+                device(fact.getCompared().getDevice()).mayDiffer =
+                        !fact.getCompared().getAgrees();
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
             case LOOKED_BACK -> pasts.extend(fact.getLookedBack());
             case HELD_UP ->
