@@ -133,7 +133,7 @@ end
 
 class Annex:
     def __init__(self, has_interlocks):
-        self.has_interlocks = has_interlocks
+        self.has_interlocks, self.plants = has_interlocks, PLANTS
         self.drive = DriveUnit()
         self.buildings = ["x", "y"]
         self.fan, self.out_of_service, self.more_rules = "x/ward/fan", set(), ""
@@ -164,8 +164,8 @@ class Annex:
             add(f"x/stack-{stack}/lamp-{n}", "level", "actuator")
         for name in ("x/lab/damper", "y/lab/fan", "x/skid/valve", "y/skid/pump"):
             add(name, "position", "actuator", {"mains": "yes"})
-        for plant, name in itertools.product(PLANTS, ("pump", "valve")):
-            add(f"{plant}/{name}", "position", "actuator")
+        for n, (plant, name) in enumerate(itertools.product(self.plants, ("pump", "valve"))):
+            add(f"{plant}/{name}", "position", "actuator", {"hardware_id": f"{FAN_ID[:-1]}{n}"})
         add("x/lab/gauge", "pascal", "sensor", {"mains": "yes"})
         add("x/ward/blind", "position", "actuator")
         add("x/ward/bell", "press", "event", initial="", expires_s="never")

@@ -173,6 +173,19 @@ def interlock_broken(desk):
             desk.expect_within(BOUND_S, "broken-interlock-is-told", "`interlock`, once safe", lambda: desk.alarms("interlock"), [])
 
 
+def interlock_renamed(desk):
+    """A running plant gets another name, and then its own again."""
+    _arm(desk)
+    with _plant(desk, PLANTS[1]) as plant:
+        plant.shut_down()
+        plant.carry_out(START)
+        for plant.name in ("x/plant-3", PLANTS[1]):
+            desk.annex.plants = (PLANTS[0], plant.name)
+            desk.apply()
+            plant.expect_refused("put valve -")
+        plant.carry_out(STOP)
+
+
 def interlock_restored(desk):
     """A backup of a running plant is restored while the valve is dead: first on a plant that has stopped, and then on one that runs."""
     _arm(desk)
@@ -192,5 +205,5 @@ def interlock_restored(desk):
 
 
 UNDER_FIRE = (interlock_race,)
-DRILLS = (interlock_refusals, interlock_broken, interlock_race)
+DRILLS = (interlock_refusals, interlock_broken, interlock_renamed, interlock_race)
 LAST_DRILLS = (interlock_restored,)
