@@ -11,7 +11,7 @@ from drive.node import wait_until
 from .annex import PLANT_APART, PLANTS
 from .desk import PATIENCE_S
 from .edits import REFUSED
-from .plant import BOUND_S, STILL_S
+from .plant import ACTION_BOUND_S, BOUND_S, STILL_S
 
 NAME = "pump-against-valve"
 PUMP, VALVE = PLANT_APART
@@ -199,7 +199,7 @@ def interlock_restored(desk):
                 desk.must("PUT", "/v1/backup", backup)
                 for building in desk.cluster.buildings():
                     desk.resume(building)
-                time.sleep(BOUND_S)
+                time.sleep(ACTION_BOUND_S)
                 plant.expect_commit("put pump -")
                 desk.expect_within(BOUND_S, "safe-commands-commit", "whether the pump has stopped", lambda: desk.annex.positions(PUMP)[-1] < 0, True)
 

@@ -32,12 +32,25 @@ def resting_leader(desk):
         _depose_and_ask(desk, fault)
 
 
+def _settled_leader(desk):
+    """Leaders are spread anew after a fault. One that moved during the rest would leave only a follower to be deposed."""
+    seen = []
+
+    def has_stayed():
+        seen.append(desk.leader("y"))
+        time.sleep(REST_S)
+        return desk.leader("y") is seen[-1]
+
+    wait_until("one leader to keep y", has_stayed, PATIENCE_S)
+    return seen[-1]
+
+
 def _depose_and_ask(desk, fault):
     """The others replace a tuple. The old leader is then sent questions, which are waiting for it when the fault ends."""
     old, new = desk.record.stamp(), desk.record.stamp()
     desk.commit(f'put y/desk ("rest", {old})')
     desk.cluster.wait_until_rejoined(desk.cluster.coordinators)
-    leader = desk.leader("y")
+    leader = _settled_leader(desk)
     index = desk.cluster.coordinators.index(leader)
     time.sleep(REST_S)
 
