@@ -7,20 +7,28 @@ from .history import CLOCK_SLACK_S, TIMER_SLACK_S, moment
 from .lines import LINE
 from .reports import open_alarms
 
+SUMMARY_SPAN_S = 23  # A report leaves its gateway once it is 20 s old and has waited 3 s.
+
 
 def no_silent_miss(history):
-    """Each match that ends without a commit has an attempt of its own on record, and an alarm if its rule calls a person."""
+    """Each match that ends without a commit has an attempt of its own on record, and an alarm if its rule calls a person.
+
+    The matches among skipped readings may share one that says "may have missed".
+    """
     attempts, alarms = _failed_attempts(history), _missed_alarms(history)
     for rule in history.site["rules"]:
-        lost = _lost_matches(history, rule)
+        summaries = [moment(body["decided"]) for body in attempts[rule] if _may_be_a_summary(history, body)]
+        lost = [
+            (began, item) for began, item in _lost_matches(history, rule)
+            if not any(began <= told <= history.due(began, SUMMARY_SPAN_S + TIMER_SLACK_S, item[0]) for told in summaries)
+        ]
         # An attempt cannot be for a match that began after it, so the newest matches have the fewest to choose from.
         times = sorted((moment(body["decided"]) for body in attempts[rule]), reverse=True)
         for n, (began, item) in enumerate(sorted(lost, reverse=True)):
             if n >= len(times) or times[n] < began - CLOCK_SLACK_S:
                 yield f"{rule} lost {n + 1} matches from {item} at {began:.3f} on, and has {n} failed attempts since"
                 break
-        calls_a_person = history.priority_of(rule) == "safety" or any(map(_is_alarm, history.site["rules"][rule]))
-        if calls_a_person and history.all("alarms") and alarms[rule] < len(lost):
+        if _calls_a_person(history, rule) and history.all("alarms") and alarms[rule] < len(lost):
             yield f"{rule} lost {len(lost)} matches, and its `missed` alarms count {alarms[rule]}: {lost[:5]}"
 
 
@@ -44,7 +52,7 @@ def missed_is_true(history):
         elif (told := max(len(missed), alarms[rule])) > in_vain + blind:
             yield f"{rule} may have missed {told} matches, with {in_vain} samples that did not fire it and {blind} blind times"
         for body in doubtful:
-            if not _has_cause_for_doubt(history, body, device):
+            if not _has_cause_for_doubt(history, body, device) and not _may_be_a_summary(history, body):
                 yield f"{body['txn']} may have missed a match, with {body.get('unheard')} unheard, and had no cause"
 
 
@@ -57,8 +65,21 @@ def _has_cause_for_doubt(history, body, device):
     return unheard == [device] and bool(outages or any(t <= told for t in history.blind_times(device)))
 
 
-def _is_alarm(line):
-    return line.startswith("alarm ")
+def _may_be_a_summary(history, body):
+    """It names a sensor whose readings may be skipped, and an alarm of that building tells that some were."""
+    lines = history.site["rules"][body["rule"]]
+    verb, sensor = LINE.fullmatch(lines[0]).group(1, 2)
+    building = sensor.partition("/")[0]
+    changed = {line.split()[1].partition("/")[0] for line in lines if line.startswith(("put ", "get ", "set "))}
+    return (
+        (verb, body.get("may_have_missed"), body.get("unheard")) == ("rd", True, [sensor])
+        and changed <= {building} and not _calls_a_person(history, body["rule"])
+        and any(alarm["kind"] == "skipped" and alarm["subject"] == building for alarm in open_alarms(history))
+    )
+
+
+def _calls_a_person(history, rule):
+    return history.priority_of(rule) == "safety" or any(line.startswith("alarm ") for line in history.site["rules"][rule])
 
 
 def _failed_attempts(history):
