@@ -40,3 +40,11 @@ Skipping them would need proof that the next attempt must end like the last, whi
 
 **Checked by** `TestAgreesWithSimTest`, which plays random readings, events and overrides on each hospital example in the simulation, and turns the record into a test
 that expects every output and exactly its firings. `-Dseeds=N` plays more. It has no dead devices, since when those are missed depends on the radio.
+
+## Tests that passed wrongly
+
+An outside tester wrote 27 tests, nearly all meant to fail, and found three kinds that passed. Each is mended.
+
+- `expect none BAG (…) for` missed a tuple that another rule took at once, since it only read the bag. It now watches the commits too.
+- `expect refusal by` after a command that committed was met by a rule that the same interlock was refusing meanwhile.
+- `expect no alarm blocked DEVICE` could never fail, since that alarm is about a rule.

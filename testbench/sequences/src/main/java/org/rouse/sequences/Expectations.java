@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.ConditionData;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
@@ -40,15 +42,30 @@ final class Expectations {
     /** What spoke against the line at the look that counts. */
     private @Nullable String objection;
 
+    /** What no commit may put just now. A rule may take a tuple again before any read could see it. */
+    private TestStep.@Nullable Contains forbidden;
+
     Expectations(BenchSite site) {
         this.site = site;
         site.onDecision = decision -> {
             if (decision.getOutcome() != Outcome.COMMITTED) {
                 (decision.hasKey() ? commandRefusals : refusals).merge(decision.getDetail(), 1L, Long::sum);
-            } else if (decision.hasRule()) {
+                return;
+            }
+            if (decision.hasRule()) {
                 firings.merge(decision.getRule(), 1L, Long::sum);
             }
+            decision.getOpsList().forEach(this::objectIfForbidden);
         };
+    }
+
+    private void objectIfForbidden(Op op) {
+        if (forbidden != null && op.getVerb() == Verb.PUT && op.getStage() == 0 && forbidden.bags().contains(op.getBag())) {
+            Tuple tuple = Protos.tuple(op.getEntry().getTuple());
+            if (forbidden.pattern().fits(tuple)) {
+                objection = op.getBag() + " has " + tuple;
+            }
+        }
     }
 
     void forgetDecisions() {
@@ -99,7 +116,11 @@ final class Expectations {
             site.settle();
         }
         objection = null;
-        Runnable look = () -> objection = objection != null ? objection : objectionTo(expect);
+        forbidden = expect.isDenied() && expect.claim() instanceof TestStep.Contains contains ? contains : null;
+        Runnable look = () -> {
+            String found = objectionTo(expect);
+            objection = objection != null ? objection : found;
+        };
         if (expect.claim() instanceof TestStep.Stands) {
             site.onMove = look;
         }
@@ -108,6 +129,7 @@ final class Expectations {
             return objection != null;
         });
         site.onMove = () -> {};
+        forbidden = null;
     }
 
     private @Nullable String objectionTo(TestStep.Expect expect) {

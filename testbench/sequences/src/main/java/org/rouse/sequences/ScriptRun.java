@@ -55,8 +55,7 @@ final class ScriptRun {
                 isActing = true;
                 failure = act(
                         written,
-                        index + 1 < steps.size()
-                                && expectsRefusal(steps.get(index + 1).step()));
+index + 1 < steps.size() ? expectedRefusal(steps.get(index + 1).step()) : null);
                 site.clock.noteNews();
             }
             if (failure != null) {
@@ -70,14 +69,14 @@ final class ScriptRun {
         return new TestOutcome(script.file(), line, script.name(), failure, site.timeline.lines());
     }
 
-    private static boolean expectsRefusal(TestStep step) {
+    private static TestStep.@Nullable Expect expectedRefusal(TestStep step) {
         return step instanceof TestStep.Expect expect
                 && expect.claim() instanceof TestStep.Refused
-                && !expect.isDenied();
+                && !expect.isDenied() ? expect : null;
     }
 
     /** Gives what went wrong, if anything did. */
-    private @Nullable String act(TestScript.Written written, boolean mayBeRefused) {
+    private @Nullable String act(TestScript.Written written, TestStep.@Nullable Expect refusal) {
         TestStep step = written.step();
         ZonedDateTime now = site.clock.time();
         if (step instanceof TestStep.Sense sense) {
@@ -85,7 +84,7 @@ final class ScriptRun {
         } else if (step instanceof TestStep.Become become) {
             become.devices().forEach(device -> site.setCondition(device, become.condition()));
         } else if (step instanceof TestStep.Send send) {
-            return send(send, "line-" + written.line(), mayBeRefused);
+            return send(send, "line-" + written.line(), refusal);
         } else if (step instanceof TestStep.Wait wait) {
             return pass(wait.time());
         } else if (step instanceof TestStep.WaitUntil until) {
@@ -109,7 +108,7 @@ final class ScriptRun {
         return null;
     }
 
-    private @Nullable String send(TestStep.Send send, String key, boolean mayBeRefused) {
+    private @Nullable String send(TestStep.Send send, String key, TestStep.@Nullable Expect refusal) {
         site.settle();
         Submit.Builder submit = Submit.newBuilder().setKey(key).setBy("test").setLines(send.lines());
         submit.setUrgency(Protos.urgency(send.priority())).setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
@@ -120,7 +119,11 @@ final class ScriptRun {
             return "it is no valid command: " + reply.getMistake() + reply.getUnavailable() + reply.getNotFound();
         }
         Decision decision = reply.getAnswer().getDecision();
-        return decision.getOutcome() == Outcome.COMMITTED || mayBeRefused
+        if (decision.getOutcome() == Outcome.COMMITTED) {
+            // A rule that the same interlock is refusing meanwhile must not stand in for the command.
+            return refusal != null && refusal.time().isZero() ? "it committed, so there was no such refusal as the next line expects" : null;
+        }
+        return refusal != null
                 ? null
                 : "it was refused, " + TestTimeline.refusal(decision);
     }

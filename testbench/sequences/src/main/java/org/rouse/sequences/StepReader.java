@@ -208,7 +208,7 @@ final class StepReader {
         Words words = Words.of(text);
         return new TestStep.Alarmed(
                 text.isEmpty() ? "" : names.alarmKind(words.first),
-                words.rest.isEmpty() ? "" : names.alarmSubject(words.rest),
+                words.rest.isEmpty() ? "" : names.alarmSubject(words.first, words.rest),
                 "");
     }
 

@@ -43,6 +43,8 @@ final class TestNames {
             "apart",
             "battery");
 
+    private static final Set<String> RULE_ALARM_KINDS = Set.of("blocked", "missed", "repeat", "unworkable", "throttled");
+
     final Site site;
 
     /** The buildings of the names that have been checked since this was last cleared. */
@@ -170,7 +172,12 @@ final class TestNames {
         return kind;
     }
 
-    String alarmSubject(String name) {
+    /** A subject that the kind never has would be absent whatever the rules did. */
+    String alarmSubject(String kind, String name) {
+        boolean isOfARule = RULE_ALARM_KINDS.contains(kind);
+        if (isOfARule ? bags.contains(name) : Fitness.of(Value.of(kind)) != null && ruleHomes.containsKey(name)) {
+            throw new IllegalArgumentException("the alarm " + kind + " is never about " + name + "; name a " + (isOfARule ? "rule" : "device"));
+        }
         if (interlockHomes.containsKey(name)) {
             return interlock(name);
         }

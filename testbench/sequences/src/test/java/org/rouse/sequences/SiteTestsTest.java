@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,6 +120,8 @@ class SiteTestsTest {
             expcet nothing for 1m => did you mean expect?
             expect no firing of cols => there is no rule
             expect no alarm blokced => did you mean blocked?
+            expect no alarm blocked a/fan => name a rule
+            expect no alarm silent cool => name a device
             expect no alarm 'too cold' => could never fail
             expect refusal by nobody => there is no interlock
             expect nothing => say for how long
@@ -133,6 +136,34 @@ class SiteTestsTest {
             """)
     void aMistakeIsToldWithItsPlaceAndCause(String lines, String mistake) {
         assertThatThrownBy(() -> play(lines)).isInstanceOf(SiteMistakes.class).hasMessageContaining(mistake);
+    }
+
+    @Test
+    void aForbiddenTupleIsSeenThoughARuleTakesItAtOnce() throws IOException {
+        write("rules/b.rules", """
+                bag a/calls
+                rule call; when for 1m; rd a/room ("temp", > 21); do; put a/calls (1); end
+                rule answer; when; get a/calls (1); do; put a/fan ("speed", 1); end
+                """);
+
+        assertThat(play("given a/room ('temp', 22) | expect none a/calls (1) for 5m").failure()).contains("a/calls has (1)");
+        assertThat(play("given a/room ('temp', 22) | expect none a/calls (2) for 5m").passed()).isTrue();
+    }
+
+    @Test
+    void aRuleThatAnInterlockRefusesDoesNotStandInForACommandThatCommits() throws IOException {
+        write("rules/b.rules", """
+                never too-fast
+                  a/fan ("speed", > 70)
+                  a/damper ("open", false)
+                end
+                """);
+        Files.writeString(folder.resolve("devices.csv"), "a/damper,a/gw,5,yes\n", StandardOpenOption.APPEND);
+        Files.writeString(folder.resolve("points.csv"), "a/damper,open,actuator,boolean,,,false\n", StandardOpenOption.APPEND);
+        String lines = "given a/room ('temp', 26) | wait 20s | put a/log (1) | expect refusal by too-fast";
+
+        assertThat(play(lines).failure()).contains("it committed");
+        assertThat(play(lines + " within 1s").passed()).isTrue();
     }
 
     @Test
