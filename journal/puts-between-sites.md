@@ -30,3 +30,12 @@ A list in each plan would change a thousand plans for one new bag. So the direct
 ## A wrong guess
 
 The first receipt was a number alone, so a put whose bag had been removed showed as `applied` at its home. A receipt now reaches no further than its shipment, and names what was given up.
+
+## Found by an outside test
+
+Six coordinators ran as real processes, with the line between them cut and mended under load.
+
+- **A put passed those that waited.** A move brought the sender to the receiver's site, so its new puts were bound at once while the backlog still drained: 6 steps backwards in 1,293 puts.
+  With the manual's way to share a signal, an old value could then stand for good. New puts now join the queue until it is empty. Making them wait for that instead would have held up `safety` rules for a whole backlog.
+- **A put outran the edit that added its bag.** Both wait for the line. The receiver took a bag that it did not have for one that was removed, and gave up a confirmed put: 1 of 10.
+  It now gives one up only once its directory is as new as the sender's and has no such bag. A plan's version cannot tell, since it rises only when that building changes.

@@ -35,3 +35,8 @@ and a version that one building has refused is in force nowhere in a known way.
 A node passes the revocation to the catalog under the barred token's own warrant. So it needs no new field, and cannot hit a later token of the same name.
 
 The command exits with 1 on both sides, since a revocation that has succeeded must hold everywhere.
+
+## Found by an outside test
+
+With the line down, `apply` of a move out of the site exited with 0 and said that the site had all it needed, since a move changes no plan. The status then called the data centres
+out of reach, from within them, since it went by where the building was to be. It also said that the loss of a room at the site would stop nothing. All three are mended.

@@ -62,13 +62,15 @@ final class StatusSurvey {
 
     private void answered(Group group, Result result) {
         ShardReply reply = CoordinatorNode.shardReply(result);
+        // A building that is to leave a site which is out of reach is still there.
+        String hiding = hosting.siteHiding(group.name());
         buildings.put(
                 group.name(),
                 new ClusterStatus.Building(
                         group.name(),
-                        group.placement().getSite(),
+                        hiding != null ? hiding : group.placement().getSite(),
                         group.placement().getHoldersCount() > group.placement().getWantedCount(),
-                        hosting.siteHiding(group.name()) != null,
+                        hiding != null,
                         group.placement().getHoldersList(),
                         reply.hasStatus() ? withClusterAlarms(reply.getStatus()) : null,
                         reply.getUnavailable()));

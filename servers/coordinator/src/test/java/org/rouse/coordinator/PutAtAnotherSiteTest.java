@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,34 @@ class PutAtAnotherSiteTest {
     }
 
     @ParameterizedTest
+    @ValueSource(doubles = {0, 0.25, 0.5, 0.75})
+    void aPutIntoABagThatWasAddedWithTheLineDownWaitsUntilItsSiteHasTheEdit(double laterS) {
+        cluster.linesDown.add("north");
+        operator.waitS(10);
+        assertThatThrownBy(() -> operator.apply(1, site("bag b1/spare\nbag b3/new\n")))
+                .hasMessageContaining("everywhere but at the site north");
+        assertThat(submit(1, "b1", "put b1/notes (0); put b3/new (7)")).matches(TestOperator::isCommitted);
+        operator.waitS(20 + laterS);
+        cluster.linesDown.clear();
+        operator.waitS(15);
+
+        assertThat(numbersIn("b3", "b3/new")).containsExactly(7L);
+    }
+
+    @Test
+    void noPutPassesThoseThatWaitWhenItsBuildingMovesToTheirSite() {
+        cluster.loses = "shard/b1"::equals;
+        send(0, 50);
+        operator.apply(1, Sites.kept(Sites.of(4, "bag b1/spare\n"), "b4,north,"));
+        operator.waitS(20);
+        cluster.loses = mailbox -> false;
+        send(50, 53);
+        operator.waitS(5);
+
+        assertThat(arrived()).isEqualTo(numbers(0, 53));
+    }
+
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
@@ -192,9 +221,13 @@ class PutAtAnotherSiteTest {
     }
 
     private List<Long> arrived() {
+        return numbersIn("b1", "b1/notes");
+    }
+
+    private List<Long> numbersIn(String building, String bag) {
         ShardRequest.Builder read = ShardRequest.newBuilder()
-                .setRead(ReadBag.newBuilder().setBag("b1/notes").setLimit(10_000));
-        return cluster.await(cluster.send(1, "b1", read)).getContents().getBags(0).getEntriesList().stream()
+                .setRead(ReadBag.newBuilder().setBag(bag).setLimit(10_000));
+        return cluster.await(cluster.send(1, building, read)).getContents().getBags(0).getEntriesList().stream()
                 .map(entry -> entry.getTuple().getFields(0).getInteger())
                 .toList();
     }

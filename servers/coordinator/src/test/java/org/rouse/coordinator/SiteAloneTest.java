@@ -89,6 +89,23 @@ class SiteAloneTest {
                 .anyMatch(warning -> warning.contains("the site north cannot be reached"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"b4", "b2 b3 b4"})
+    void aMoveFromOrToTheSiteNamesItAndBlamesNoOther(String atNorth) {
+        SiteFiles moved = Sites.kept(site(5, ""), (atNorth + " ").replace(" ", ",north,\n") + "b5,south,");
+
+        assertThatThrownBy(() -> operator.apply(1, moved)).hasMessageContaining("everywhere but at the site north");
+        assertThat(cluster.status(1).buildings())
+                .filteredOn(ClusterStatus.Building::outOfReach)
+                .map(ClusterStatus.Building::site)
+                .containsExactly("north", "north");
+        operator.commit(1, "b2", "meanwhile");
+
+        mendTheLine();
+
+        assertThat(operator.apply(1, moved).version()).isEqualTo(cluster.node(4).siteVersion());
+    }
+
     @Test
     void anEditThatMightDoHarmAtTheSiteChangesNothing() {
         mendTheLine();

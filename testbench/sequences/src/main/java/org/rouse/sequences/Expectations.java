@@ -60,7 +60,10 @@ final class Expectations {
     }
 
     private void objectIfForbidden(Op op) {
-        if (forbidden != null && op.getVerb() == Verb.PUT && op.getStage() == 0 && forbidden.bags().contains(op.getBag())) {
+        if (forbidden != null
+                && op.getVerb() == Verb.PUT
+                && op.getStage() == 0
+                && forbidden.bags().contains(op.getBag())) {
             Tuple tuple = Protos.tuple(op.getEntry().getTuple());
             if (forbidden.pattern().fits(tuple)) {
                 objection = op.getBag() + " has " + tuple;

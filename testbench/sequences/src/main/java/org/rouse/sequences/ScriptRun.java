@@ -55,7 +55,9 @@ final class ScriptRun {
                 isActing = true;
                 failure = act(
                         written,
-index + 1 < steps.size() ? expectedRefusal(steps.get(index + 1).step()) : null);
+                        index + 1 < steps.size()
+                                ? expectedRefusal(steps.get(index + 1).step())
+                                : null);
                 site.clock.noteNews();
             }
             if (failure != null) {
@@ -71,8 +73,10 @@ index + 1 < steps.size() ? expectedRefusal(steps.get(index + 1).step()) : null);
 
     private static TestStep.@Nullable Expect expectedRefusal(TestStep step) {
         return step instanceof TestStep.Expect expect
-                && expect.claim() instanceof TestStep.Refused
-                && !expect.isDenied() ? expect : null;
+                        && expect.claim() instanceof TestStep.Refused
+                        && !expect.isDenied()
+                ? expect
+                : null;
     }
 
     /** Gives what went wrong, if anything did. */
@@ -121,10 +125,10 @@ index + 1 < steps.size() ? expectedRefusal(steps.get(index + 1).step()) : null);
         Decision decision = reply.getAnswer().getDecision();
         if (decision.getOutcome() == Outcome.COMMITTED) {
             // A rule that the same interlock is refusing meanwhile must not stand in for the command.
-            return refusal != null && refusal.time().isZero() ? "it committed, so there was no such refusal as the next line expects" : null;
+            return refusal != null && refusal.time().isZero()
+                    ? "it committed, so there was no such refusal as the next line expects"
+                    : null;
         }
-        return refusal != null
-                ? null
-                : "it was refused, " + TestTimeline.refusal(decision);
+        return refusal != null ? null : "it was refused, " + TestTimeline.refusal(decision);
     }
 }

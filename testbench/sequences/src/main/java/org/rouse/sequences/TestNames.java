@@ -43,7 +43,8 @@ final class TestNames {
             "apart",
             "battery");
 
-    private static final Set<String> RULE_ALARM_KINDS = Set.of("blocked", "missed", "repeat", "unworkable", "throttled");
+    private static final Set<String> RULE_ALARM_KINDS =
+            Set.of("blocked", "missed", "repeat", "unworkable", "throttled");
 
     final Site site;
 
@@ -176,7 +177,8 @@ final class TestNames {
     String alarmSubject(String kind, String name) {
         boolean isOfARule = RULE_ALARM_KINDS.contains(kind);
         if (isOfARule ? bags.contains(name) : Fitness.of(Value.of(kind)) != null && ruleHomes.containsKey(name)) {
-            throw new IllegalArgumentException("the alarm " + kind + " is never about " + name + "; name a " + (isOfARule ? "rule" : "device"));
+            throw new IllegalArgumentException(
+                    "the alarm " + kind + " is never about " + name + "; name a " + (isOfARule ? "rule" : "device"));
         }
         if (interlockHomes.containsKey(name)) {
             return interlock(name);

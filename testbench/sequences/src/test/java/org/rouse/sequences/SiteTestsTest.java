@@ -146,8 +146,12 @@ class SiteTestsTest {
                 rule answer; when; get a/calls (1); do; put a/fan ("speed", 1); end
                 """);
 
-        assertThat(play("given a/room ('temp', 22) | expect none a/calls (1) for 5m").failure()).contains("a/calls has (1)");
-        assertThat(play("given a/room ('temp', 22) | expect none a/calls (2) for 5m").passed()).isTrue();
+        assertThat(play("given a/room ('temp', 22) | expect none a/calls (1) for 5m")
+                        .failure())
+                .contains("a/calls has (1)");
+        assertThat(play("given a/room ('temp', 22) | expect none a/calls (2) for 5m")
+                        .passed())
+                .isTrue();
     }
 
     @Test
@@ -159,7 +163,8 @@ class SiteTestsTest {
                 end
                 """);
         Files.writeString(folder.resolve("devices.csv"), "a/damper,a/gw,5,yes\n", StandardOpenOption.APPEND);
-        Files.writeString(folder.resolve("points.csv"), "a/damper,open,actuator,boolean,,,false\n", StandardOpenOption.APPEND);
+        Files.writeString(
+                folder.resolve("points.csv"), "a/damper,open,actuator,boolean,,,false\n", StandardOpenOption.APPEND);
         String lines = "given a/room ('temp', 26) | wait 20s | put a/log (1) | expect refusal by too-fast";
 
         assertThat(play(lines).failure()).contains("it committed");

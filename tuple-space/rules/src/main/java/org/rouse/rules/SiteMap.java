@@ -22,12 +22,21 @@ public interface SiteMap {
     @Nullable
     String siteOf(String building);
 
-    /** It is asked only about the bags of other sites. */
+    /** It may be false for every bag of a cluster that has never had a building at a site. */
     boolean isStoreBag(String bag);
+
+    /** The version of the site that it describes, or zero if it has none. */
+    default long version() {
+        return 0;
+    }
 
     /** Whether the line puts into a store bag at another site than its home's, which locks nothing there. */
     default boolean isSentFrom(String home, Line line) {
-        return line instanceof Line.Put put && !put.claims() && isAwayFrom(home, put.bag()) && isStoreBag(put.bag());
+        return line instanceof Line.Put put && isAwayFrom(home, put.bag()) && canBeSent(put);
+    }
+
+    default boolean canBeSent(Line.Put put) {
+        return !put.claims() && isStoreBag(put.bag());
     }
 
     /** Why the lines may not run at this home, or null if they may. */

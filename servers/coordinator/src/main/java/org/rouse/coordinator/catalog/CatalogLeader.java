@@ -196,7 +196,7 @@ final class CatalogLeader {
         return installer.failures();
     }
 
-    /** The sites that are out of reach, and may lack their present plans. */
+    /** The sites that are out of reach, and may lack their present plans or hold up a move. */
     List<String> sitesBehind() {
         return installer.sitesBehind();
     }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
@@ -65,10 +66,17 @@ final class Installer {
     List<String> sitesBehind() {
         Map<String, Long> noted = state.directory().getShardsList().stream()
                 .collect(Collectors.toMap(Placement::getGroup, Placement::getInstalled));
-        return state.plans().stream()
+        Stream<String> lacking = state.plans().stream()
                 .filter(plan -> Math.max(installed.of(plan.getBuilding()), noted.getOrDefault(plan.getBuilding(), 0L))
                         < plan.getVersion())
-                .map(plan -> host.siteHiding(plan.getBuilding()))
+                .map(plan -> host.siteHiding(plan.getBuilding()));
+        List<String> outOfReach = host.sitesOutOfReach();
+        // A move changes no plan, and needs the sites at both of its ends.
+        Stream<String> moving = state.directory().getShardsList().stream()
+                .filter(shard -> shard.getHoldersCount() > shard.getWantedCount())
+                .map(shard ->
+                        outOfReach.contains(shard.getSite()) ? shard.getSite() : host.siteHiding(shard.getGroup()));
+        return Stream.concat(lacking, moving)
                 .filter(Objects::nonNull)
                 .distinct()
                 .sorted()

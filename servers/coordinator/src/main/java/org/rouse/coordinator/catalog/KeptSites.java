@@ -15,13 +15,15 @@ import org.rouse.site.StoreBag;
 /** Where one version of the directory says that bags are kept. */
 public final class KeptSites implements SiteMap {
     private final Map<String, Placement> shards;
+    private final long version;
 
     private KeptSites(Directory directory) {
+        version = directory.getSiteVersion();
         shards = directory.getShardsList().stream().collect(Collectors.toMap(Placement::getGroup, shard -> shard));
     }
 
     public static SiteMap of(Directory directory) {
-        return isFlat(directory) ? FLAT : new KeptSites(directory);
+        return new KeptSites(directory);
     }
 
     /** With null they stay as they are. */
@@ -53,8 +55,14 @@ public final class KeptSites implements SiteMap {
         return Collections.binarySearch(shard.getStoreBagsList(), Hashes.of(bag)) >= 0;
     }
 
+    @Override
+    public long version() {
+        return version;
+    }
+
+    /** Puts may still be on their way when the last building has left its site, so bags that were known stay so. */
     private static boolean isFlat(Directory directory) {
         return directory.getShardsList().stream()
-                .allMatch(shard -> shard.getSite().isEmpty());
+                .allMatch(shard -> shard.getSite().isEmpty() && shard.getStoreBagsCount() == 0);
     }
 }

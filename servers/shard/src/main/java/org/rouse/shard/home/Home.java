@@ -40,7 +40,7 @@ public final class Home {
         lateFailures = new LateFailures(tenure::steadyUs);
         meanings = new NameResolver(tenure, peers, sites);
         deliveries = new Deliveries(tenure, peers);
-        parcels = new ParcelSender(tenure, peers, deliveries);
+        parcels = new ParcelSender(tenure, peers, deliveries, sites);
     }
 
     public NameResolver meanings() {

@@ -86,7 +86,12 @@ public final class NameResolver {
 
     Result lookUp(Program program) {
         long version = tenure.plan().source().getVersion();
-        SiteMap sites = program.acrossSites ? SiteMap.FLAT : siteMap.get();
+        SiteMap sites = program.acrossSites
+                ? SiteMap.FLAT
+                : SitesWithBacklog.of(
+                        siteMap.get(),
+                        tenure.building(),
+                        tenure.state().parcels().buildings());
         if (program.script != null && program.siteVersion == version && program.sites.equals(sites)) {
             return new Known(program.script);
         }

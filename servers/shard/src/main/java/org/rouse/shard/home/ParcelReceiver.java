@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Receipt;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Limits;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
@@ -36,7 +37,7 @@ public final class ParcelReceiver {
     /** By sender, the shipment that is being carried out. */
     private final Map<String, Unpacking> unpacking = new HashMap<>();
 
-    private record Unpacking(List<Parcel> all, Iterator<Parcel> rest) {}
+    private record Unpacking(Shipment shipment, Iterator<Parcel> rest) {}
 
     /** {@code onCascade} is told of each commit that a firing has led to, with the length of that firing's row. */
     public ParcelReceiver(Tenure tenure, Home home, ObjIntConsumer<Decision> onCascade) {
@@ -50,8 +51,7 @@ public final class ParcelReceiver {
                 && unpacking.putIfAbsent(
                                 sender,
                                 new Unpacking(
-                                        shipment.getParcelsList(),
-                                        shipment.getParcelsList().iterator()))
+                                        shipment, shipment.getParcelsList().iterator()))
                         == null) {
             unpackNext(sender);
         }
@@ -73,7 +73,9 @@ public final class ParcelReceiver {
                             op -> tenure.plan().stores().contains(op.getBag())));
             List<Op> placed = requireNonNull(byHasBag.get(true));
             Runnable giveUpTheRest = () -> requireNonNull(byHasBag.get(false)).forEach(op -> giveUp(op, cause));
-            if (placed.isEmpty()) {
+            if (requireNonNull(byHasBag.get(false)).stream().anyMatch(op -> mayYetCome(op.getBag(), sender))) {
+                break;
+            } else if (placed.isEmpty()) {
                 giveUpTheRest.run();
             } else if (mayTake(parcel)) {
                 begin(parcel, placed, cause, giveUpTheRest);
@@ -83,6 +85,13 @@ public final class ParcelReceiver {
             }
         }
         finish(sender);
+    }
+
+    /** An edit that adds the bag may be on its way too, as when a line has just come back. */
+    private boolean mayYetCome(String bag, String sender) {
+        long sendersVersion = requireNonNull(unpacking.get(sender)).shipment.getSiteVersion();
+        SiteMap sites = home.meanings().sites();
+        return sites.version() < sendersVersion || sites.isStoreBag(bag);
     }
 
     /** A building whose bags are full leaves the parcels with their sender. */
@@ -157,7 +166,7 @@ public final class ParcelReceiver {
     /** The receipt goes no further than the shipment, so that it can name all that was given up. */
     private void finish(String sender) {
         PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0);
-        for (Parcel parcel : requireNonNull(unpacking.remove(sender)).all) {
+        for (Parcel parcel : requireNonNull(unpacking.remove(sender)).shipment.getParcelsList()) {
             if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
                 receipt.setReceipt(parcel.getNumber());
                 TxnId txn = parcel.getStage().getTxn();

@@ -4,10 +4,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Receipt;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
@@ -24,12 +26,14 @@ public final class ParcelSender {
     private final Tenure tenure;
     private final ShardSender peers;
     private final Deliveries deliveries;
+    private final Supplier<SiteMap> sites;
     private final Map<String, Awaited> awaited = new TreeMap<>();
 
     /** A shipment with no receipt. {@code sinceUs} is when the last one came, or the first parcel was sent. */
     private record Awaited(long sinceUs, long sentUs) {}
 
-    ParcelSender(Tenure tenure, ShardSender peers, Deliveries deliveries) {
+    ParcelSender(Tenure tenure, ShardSender peers, Deliveries deliveries, Supplier<SiteMap> sites) {
+        this.sites = sites;
         this.tenure = tenure;
         this.peers = peers;
         this.deliveries = deliveries;
@@ -96,6 +100,9 @@ public final class ParcelSender {
     /** A repeat goes to every member, perhaps for days, so it has only one parcel. */
     private void ship(String building, boolean isRepeat) {
         PeerMessage.Builder message = PeerMessage.newBuilder();
+        message.getShipmentBuilder()
+                .setSiteVersion(
+                        Math.max(sites.get().version(), tenure.plan().source().getVersion()));
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
         for (int count = 0, bytes = 0;
                 queued.hasNext() && count < (isRepeat ? 1 : MOST_PARCELS) && bytes < MOST_BYTES;

@@ -47,10 +47,12 @@ final class PlaceTables {
         for (Status.Room room : status.rooms()) {
             List<String> stops = new ArrayList<>(room.lossStopsCatalog() ? List.of("the catalog") : List.of());
             stops.addAll(room.lossStops());
+            boolean isWithinReach = status.coordinators().stream()
+                    .anyMatch(node -> node.up() && name(node.site()).equals(name(room.site())));
             rows.add(
                     room.room() + (room.site() == null ? "" : " at " + room.site()),
                     some(room.coordinators()),
-                    stops.isEmpty() ? "nothing" : some(stops));
+                    !isWithinReach ? "UNKNOWN, out of reach" : stops.isEmpty() ? "nothing" : some(stops));
         }
         return status.rooms().isEmpty() ? "" : rows + "\n\n";
     }
