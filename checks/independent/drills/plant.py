@@ -96,11 +96,12 @@ def out_of_service(desk):
 
 def wide_round(desk):
     """The lamps' votes alone would fill the channel for longer than the deadline."""
+    desk.commit('rd x/lab/gauge ("pascal", _)')  # Just after an edit, the cell may have no session for longer than that deadline.
     locks = len(desk.annex.lines("lock", "x/hall/"))
     answer = desk.send(desk.request('put x/hall/lamp-* ("level", 1)', deadline_ms=50))
     time.sleep(1)
     got = [answer["end"], GATEWAY in (answer["detail"] or ""), len(desk.annex.lines("lock", "x/hall/")) - locks]
-    desk.expect("hopeless-round-wakes-nobody", "its end, whether it names the cell, and the locks", got, ["aborted:deadline", True, 0])
+    desk.expect("hopeless-round-wakes-nobody", f"its end, whether `{answer['detail']}` names the cell, and the locks", got, ["aborted:deadline", True, 0])
 
 
 def none_beside_then(desk):
