@@ -149,6 +149,33 @@ since `blind_times` went through every stimulus for each rule, and had run for o
 The judges of doubt were reviewed against the policy, and were too lenient in three ways, each of which now has a bad history in the tests. A flagged commit excused a plain repeat of itself. A doubtful miss could name nobody, or come before its cause.
 A false `repeat` alarm passed. They still count blind times for each rule, and do not pair a doubtful miss with its own one.
 
+### Interlocks, rest and overload
+
+Rows P133 to P155 and their drills were written from the manual. The shard's code was read afterwards, and that led to [three faults](bug-interlock-broken-without-a-commit.md) which no drill had found.
+A pump and its valve have a process each, so that either can lose power. Both append to one file, which orders their moves with no slack of time.
+
+One run a row, on 10 shared cores, at load averages of 55 to 120. "New" are the drills on interlocks, `safety-stands` and `resting-leader`.
+
+| product | options | result |
+|---|---|---|
+| 3fbc6a70 | Small, `--seed 71001 --seconds 45 --clients 6 --lasting`, six new drills | 52 passed, 1 failed: `drills-finish` |
+| With the breaker and the mended interlocks | As in `.ci/run` | 45 passed |
+| The same | Small, `--seed 71002 --seconds 45 --clients 6 --lasting --drills` | 99 passed, 1 failed: `hopeless-round-wakes-nobody` |
+| The same | Small, `--seed 71003 --seconds 30 --clients 6 --lasting --upgrade-from` 0.3.0 `--mixed`, all seven new drills | 55 passed |
+| With credits too | As in `.ci/run` | 45 passed |
+| The same | `--seed 71004 --seconds 3 --no-blackouts --cells 4 --firings 30 --clients 4 --lasting starved --lasting-seconds 30` | 45 passed; no reading was skipped |
+| 6f41b36b | As in `.ci/run` | 45 passed |
+| 6f41b36b | Small, `--seed 71005 --seconds 30 --clients 6 --lasting`, four new drills, `out-of-service` and `wide-round` | 55 passed, 1 failed |
+| 6f41b36b | As seed 71004, with `--seed 71006 --cells 12 --firings 120 --lasting-seconds 25`, and `STARVED_SHARE` lowered to 0.06 | 44 passed, 1 failed: `enough-commits` |
+
+Two more never began, for a mistyped drill and a missing build.
+
+- With seed 71001, three drills asked for a deadline past the API's limit. And `resting-leader` cut off a mere follower, as the lead had moved during the rest. It now waits for a leader that stays, which was then replaced in 0.4 s.
+- With seed 71002, `wide-round` got `unreachable` where it expects `deadline`, and woke nobody. It came 0.1 s after an edit, with a deadline of 50 ms, so the cell probably had no session. Its words were not kept. The drill now waits for a commit in that cell first.
+- Seed 71006 had 151 records of `may_have_missed`, and `skipped` in all three buildings. No event or `safety` match was lost in silence. 11 of 14 `consult` requests committed, where 80% are demanded; the coordinators had 6% of their time, and the run stays failed.
+
+`no-silent-miss` and `missed-is-true` now accept a summary, but only under the building's alarm, for a rule whose readings may be skipped, and for matches of the 25 s before it.
+
 ## The runs for 0.3.0
 
 Every run that was made to check the promises, in order, on a busy machine. CI stands for `--seconds 25 --cells 4 --firings 6 --clients 12`. Some of the commits have since been rebased.
