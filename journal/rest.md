@@ -22,8 +22,12 @@ None of the losers was built, and the parts were not measured apart.
 |---|---|---|---|---|---|
 | first | 27.0 s | 0.24 cores | 0.17 s | 0.16 cores | 7.9 s |
 | profiled | 24.5 s | | 0.15 s | | |
+| with smaller rings and merged loops | 24.1 s | 0.19 cores | 0.19 s | 0.15 cores | 7.5 s |
 
-In that profile MicroRaft's ring of a megabyte for each member took 6%, and the collector 11%. Members beyond a node's first 32 now have a tenth of that.
+The campus at rest took 0.65 cores of coordinators and 0.43 of gateways on those five cores, under a profiler, and 0.53 and 0.35 with merged loops. **That misses 0.25 and 0.2.**
+Raft and the disk were about a third of the coordinators' profile, so entries are still frequent. The likely source is the note of when each watched device was last heard, which could wait for a shared sync.
+
+In the profile of the 1,000, MicroRaft's ring of a megabyte for each member took 6%, and the collector 11%. Members beyond a node's first 32 now have a tenth of that.
 
 `benchmarks/failures kill power-cut --real --replicas 3 --seed 8101`, alternately at `057b81c8` and after the rest was built, before the loops were merged. The two failures ran side by side on one 32-core machine, which was a mistake: together they fill it.
 
