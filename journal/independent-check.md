@@ -172,6 +172,8 @@ Two more never began, for a mistyped drill and a missing build.
 
 - With seed 71001, three drills asked for a deadline past the API's limit. And `resting-leader` cut off a mere follower, as the lead had moved during the rest. It now waits for a leader that stays, which was then replaced in 0.4 s.
 - With seed 71002, `wide-round` got `unreachable` where it expects `deadline`, and woke nobody. It came 0.1 s after an edit, with a deadline of 50 ms, so the cell probably had no session. Its words were not kept. The drill now waits for a commit in that cell first.
+- With seed 71005, `locks-end` failed. A smoke sensor took a lock of its own 31 s after its last reading, in the last 20 ms before the check stopped reading the devices. Its next line was the `unlock`.
+  The record now ends at a moment with no lock, and the run fails if none comes in 30 s.
 - Seed 71006 had 151 records of `may_have_missed`, and `skipped` in all three buildings. No event or `safety` match was lost in silence. 11 of 14 `consult` requests committed, where 80% are demanded; the coordinators had 6% of their time, and the run stays failed.
 
 `no-silent-miss` and `missed-is-true` now accept a summary, but only under the building's alarm, for a rule whose readings may be skipped, and for matches of the 25 s before it.

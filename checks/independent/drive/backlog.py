@@ -36,6 +36,10 @@ class Backlog:
         elif event == "publish":
             self._events.add(pair[1])
 
+    def has_no_lock(self):
+        self.has_moved()
+        return not +self._locks
+
     def unfinished(self):
         """Locked devices, and the values of matches that have yet to fire."""
         matches = self._events | {value for value in self._readings.values() if value > 1000}

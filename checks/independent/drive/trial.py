@@ -224,7 +224,8 @@ class Trial:
         for backup in upkeep.backups:
             items = [item for item in saved_items(backup["file"]) if item[0].partition("/")[0] in buildings]
             self._record.note("backup", sent=backup["sent"], t=backup["t"], items=items)
-        self._device_logs.close()  # What devices do for a restore is no transaction's.
+        # What devices do for a restore is no transaction's. A sensor also takes brief locks at rest, so the record ends between those.
+        wait_until("every lock to end", lambda: self._device_logs.close_if(self._backlog.has_no_lock), 30)
         self._say("restoring the last backup")
         self._restore(upkeep)
         self._finish(None, [self._spawn(stock.list_stores, self._client(name), name, "restored") for name in buildings])

@@ -18,7 +18,7 @@ class DeviceLogs:
         self._record = record
         self._drained_from = 0
         self._samples = set()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     def drain(self):
         """Records every line printed so far, so that what is recorded next is known to have come after them."""
@@ -52,8 +52,19 @@ class DeviceLogs:
     def close(self):
         self.drain()
         with self._lock:
-            while self._files:
-                self._files.pop().close()
+            self._close_files()
+
+    def close_if(self, is_whole):
+        """Ends the record of the devices if it passes the test, with no line between the two. Returns whether it did."""
+        with self._lock:
+            self.drain()
+            if is_whole():
+                self._close_files()
+            return not self._files
+
+    def _close_files(self):
+        while self._files:
+            self._files.pop().close()
 
     def follow(self, stop):
         while not stop.wait(0.01):
