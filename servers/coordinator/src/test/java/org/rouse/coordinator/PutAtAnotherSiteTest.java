@@ -118,15 +118,17 @@ class PutAtAnotherSiteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0, 0.25, 0.5, 0.75})
-    void aPutIntoABagThatWasAddedWithTheLineDownWaitsUntilItsSiteHasTheEdit(double laterS) {
+    @ValueSource(booleans = {false, true})
+    void aPutIntoABagThatWasAddedWithTheLineDownWaitsUntilItsSiteHasTheEdit(boolean isTheDirectoryLateToo) {
         cluster.linesDown.add("north");
         operator.waitS(10);
         assertThatThrownBy(() -> operator.apply(1, site("bag b1/spare\nbag b3/new\n")))
                 .hasMessageContaining("everywhere but at the site north");
         assertThat(submit(1, "b1", "put b1/notes (0); put b3/new (7)")).matches(TestOperator::isCommitted);
-        operator.waitS(20 + laterS);
+        cluster.loses = mailbox -> mailbox.startsWith("calls/") || (isTheDirectoryLateToo && mailbox.equals("peers"));
         cluster.linesDown.clear();
+        operator.waitS(5);
+        cluster.loses = mailbox -> false;
         operator.waitS(15);
 
         assertThat(numbersIn("b3", "b3/new")).containsExactly(7L);

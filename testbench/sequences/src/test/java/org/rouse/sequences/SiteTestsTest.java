@@ -142,15 +142,13 @@ class SiteTestsTest {
     void aForbiddenTupleIsSeenThoughARuleTakesItAtOnce() throws IOException {
         write("rules/b.rules", """
                 bag a/calls
-                rule call; when for 1m; rd a/room ("temp", > 21); do; put a/calls (1); end
-                rule answer; when; get a/calls (1); do; put a/fan ("speed", 1); end
+                rule call; when for 1m; rd a/log (0); do; put a/calls (1); end
+                rule answer; when; get a/calls (1); do; put a/log (1); end
                 """);
 
-        assertThat(play("given a/room ('temp', 22) | expect none a/calls (1) for 5m")
-                        .failure())
+        assertThat(play("put a/log (0) | expect none a/calls (1) for 5m").failure())
                 .contains("a/calls has (1)");
-        assertThat(play("given a/room ('temp', 22) | expect none a/calls (2) for 5m")
-                        .passed())
+        assertThat(play("put a/log (0) | expect none a/calls (2) for 5m").passed())
                 .isTrue();
     }
 
