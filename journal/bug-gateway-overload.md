@@ -96,3 +96,5 @@ That needs a sign from every shard and gateway of the round, and would also stop
 
 This concerns the pacing alone. A gateway or shard that is short of time is now a culprit that [the breaker](breaker.md) probes, and so is a busy cell. In `ShortOfTimeTest`, 6 of 60 rules then waited while the backlog kept the cell busy, about 80 s, and all were let go within 3 s of each other when it cleared.
 That is longer than the test's half minute, so it stays the expected failure.
+
+`benchmarks/overload gateways --cells 80 --share 0.3` shows the late actions. [Credits](credits.md) did not mend it.

@@ -21,3 +21,5 @@ Those are single runs on a busy machine, each calibrated for itself, so they sho
 **Cost.** Readings are up to 11 s late while that lasts.
 
 **Test.** `ShardBenchTest.aLeaderWithTwiceTheWorkThatItCanDoSpendsNoMoreOnACommit`.
+
+**Credits** have since replaced the gap between reports. They hold in simulation, and [not on real processes](credits.md).

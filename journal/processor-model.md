@@ -13,7 +13,7 @@ An earlier attempt with a flat price for each task was fooled by batching, which
 The real figures are from a profile of release 0.3.0. Of the coordinators' 4.2 ms, 0.4 were compiling, collecting and the test bench's record, which are not charged. A hot TCP write and read cost 8.6 µs before TLS, and
 a leader's logic cost 110 to 160 µs a firing when hot against 810 when woken for each message.
 
-**How well it predicts.** Without credits, three coordinators at a quarter of their use committed 1% of the load in the simulation (third row's prices), and 2% as real processes at 21 cells. With credits it says 54%, and real processes on four busy cores gave 16%.
+**How well it predicts.** Without credits, three coordinators at a quarter of their use committed 1% of the load in the simulation (third row's prices), and 2% as real processes at 21 cells. With credits it says 54%, and real processes gave 16% at 60 cells and 1 to 2% at 150.
 It knows no compiler, which took 30% of the real ones' time. It is now too kind to gateways: they serve 99% at three tenths, and 8% at 0.15. So it finds collapses and wrong answers, and its shares are no forecast.
 
 **Charges take time only on a node that is starved or slow.** Charging always would have changed the timing of every seed and case, for some microseconds.
