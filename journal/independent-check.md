@@ -168,6 +168,7 @@ One run a row, on 10 shared cores, at load averages of 55 to 120. "New" are the 
 | 6f41b36b | Small, `--seed 71005 --seconds 30 --clients 6 --lasting`, four new drills, `out-of-service` and `wide-round` | 55 passed, 1 failed |
 | 6f41b36b | As seed 71004, with `--seed 71006 --cells 12 --firings 120 --lasting-seconds 25`, and `STARVED_SHARE` lowered to 0.06 | 44 passed, 1 failed: `enough-commits` |
 | 1ab44b2d | As in `.ci/run` | 45 passed |
+| 38102dee, merged with the changes for the worst radio links | As in `.ci/run` | 45 passed |
 
 Two more never began, for a mistyped drill and a missing build.
 
