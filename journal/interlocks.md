@@ -28,7 +28,7 @@ So a `release` is judged like any command. Comparing the lengths of timed holds 
 ## What the log did not know
 
 - **Where an output stands while its part is pending.** The bag shows the new value from the commit on. A pending part now keeps the earlier values, but only of outputs that an interlock names. One from before the interlock has none, and counts as "anywhere".
-- **Whether a brief hold has ended.** Its device reports nothing, and one without power stays where it was. So it is probed, and only when a command depends on that. The price is 2 s after the hold's end: one for the hold's own lag, and one for the age of a gateway's answer.
+- **Whether a brief hold has ended.** Its device reports nothing, and one without power stays where it was. So it is probed, and only when a command depends on that. The price is 2 s after the hold's end: one for the hold's own lag, and one for the age of a gateway's answer. That was too little: the radio may delay a frame by 5 s, so a device that had lost power in mid-hold could pass for alive, and a seed with late frames broke an interlock. The price is now 7 s. A device that reported the end would need no wait.
   A report of each end would cost every door pulse a frame, and new firmware.
 - **That a snapshot is a jump.** After a restore devices join in any order. The first version let the pump wait 60 s for its valve, and then join with an alarm. That is Rouse breaking an interlock, so it now waits for good.
   It was a wrong guess that only a restore makes outputs jump; see [the bug](bug-interlock-broken-without-a-commit.md).

@@ -188,7 +188,7 @@ public final class Devices implements Cells.Listener {
         if (item.hasJoin()) {
             join(device, state, item.getJoin());
         } else if (item.hasReachableMs()) {
-            reach.reachable(device, item.getReachableMs());
+            reach.reachable(device, item.getReachableMs(), item.getPresumed());
         } else if (item.getIncarnation() > state.incarnation()) {
             ballots.showsMoreThanTheLog(device);
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {

@@ -34,8 +34,8 @@ import org.rouse.shard.state.PriorityLayers;
 final class InterlockGuard {
     private static final String ALARM_KIND = "exempted";
 
-    /** A gateway answers a probe by itself for this long after it has heard the device. */
-    private static final long ANSWER_AGE_US = 1_000_000;
+    /** A gateway answers a probe by itself for a second after it has heard the device, and the radio may have delayed that frame by five. */
+    private static final long ANSWER_AGE_US = 6_000_000;
 
     private final Tenure tenure;
     private final BagClaims claims;

@@ -163,8 +163,9 @@ final class Reach {
         return answered.getOrDefault(device, Long.MIN_VALUE / 2);
     }
 
-    void reachable(DeviceSpec device, int forMs) {
-        if (tenure.plan().interlocks().names(device.getName())) {
+    /** A gateway has only {@code presumed} it if it knows the device to be attentive, and has not heard it. */
+    void reachable(DeviceSpec device, int forMs, boolean presumed) {
+        if (!presumed && tenure.plan().interlocks().names(device.getName())) {
             answered.put(device.getName(), tenure.steadyUs());
         }
         if (!device.getOnDemand()) {
