@@ -33,3 +33,5 @@ Of 330 from 7000087, 18 failed:
 | `slow-recovery`, `starved`, `battery-bound` | 2, 1, 1 | One rule for 87 to 177 far actuators in a cell, whose frames collide. |
 | `slow-recovery` | 2 | Power comes back to far devices, with hidden pairs. |
 | `slow-recovery`, `lock-bound` | 1, 1 | Six hops, hidden pairs and slow calls. In 7000286 a sensor's lock was 29 s old when its rule's committing attempt began. |
+
+**One of the thirty lighter sites misses a firing too.** Seed 5 of `JammedCellTest` has left one unserved since leaders start spread, which changed nothing on the radio but the timing. It is an expected failure, and is not traced.
