@@ -23,6 +23,8 @@ class MatchesTest {
             "rule follow\nwhen\n rd a/lab/co2 (\"ppm\", ?p > 1000)\ndo\n put b/notes (\"note\", ?p)\nend\n";
     private static final String ADMIT =
             "rule admit\nwhen\n get a/door/reader (\"badge\", ?id)\ndo\n put a/lab/fan (\"speed\", ?id)\nend\n";
+    private static final String SERVE =
+            "rule serve; when; rd a/lab/co2 (\"ppm\", > 1000); get %s; do; put b/notes (1); end\n";
 
     private final Story story = new Story(Story.PURGE);
 
@@ -164,6 +166,34 @@ class MatchesTest {
                 .breaks(Check.NO_MATCH_FORGOTTEN, "admit")
                 .fault(500, 600, "mismatch", Target.DEVICE, READER)
                 .passes(Check.NO_MATCH_FORGOTTEN);
+    }
+
+    @Test
+    void aSupersededRuleOwesANewerTupleAtOnceAndTheOlderOneInItsNextMatch() {
+        Story lab = new Story(SERVE.formatted("a/tokens (\"order\", _)"));
+        lab.txn(500).put(TOKENS, lab.fresh(tuple("order", 1))).commit();
+        lab.ppm(1000, 1500);
+        lab.txn(2000).rule("serve").abort("superseded");
+        Entry newer = lab.fresh(tuple("order", 1));
+        lab.passes(Check.NO_MATCH_FORGOTTEN).txn(3000).put(TOKENS, newer).commit();
+        lab.breaks(Check.NO_MATCH_FORGOTTEN, "serve");
+        lab.txn(4000).rule("serve").get(TOKENS, newer).commit();
+        lab.passes(Check.NO_MATCH_FORGOTTEN).ppm(5000, 500);
+        lab.ppm(6000, 1500);
+        lab.breaks(Check.NO_MATCH_FORGOTTEN, "serve")
+                .line(DeviceLine.restore(Story.us(5500), CO2, 2, List.of()))
+                .fault(4900, 5100, "mismatch", Target.DEVICE, CO2)
+                .passes(Check.NO_MATCH_FORGOTTEN);
+    }
+
+    @Test
+    void aTokenBesideASupersededEventIsOwedToTheNextEvent() {
+        Story door = new Story(SERVE.formatted("a/door/reader (\"badge\", _); get a/tokens (\"token\")"));
+        door.ppm(500, 1500);
+        door.publish(1000, READER, tuple("badge", 7));
+        door.txn(2000).rule("serve").abort("superseded");
+        door.passes(Check.NO_MATCH_FORGOTTEN).publish(130_000, READER, tuple("badge", 7));
+        door.breaks(Check.NO_MATCH_FORGOTTEN, "serve");
     }
 
     @Test

@@ -112,11 +112,40 @@ class SafetyStandsTest {
     }
 
     @Test
+    void aNewTokenIsServedAndTheSupersededOneStillWaitsForTheNextMatch() {
+        Played played = kitchen("rd a/hob ('v', > 0); get a/notes ('token')", COOK, SHUT)
+                .sample(5_000, "a/hob", 1, "")
+                .request(50_000, "new", NORMAL, lines("put a/notes ('token')"))
+                .sample(200_000, "a/hob", 0, "")
+                .sample(205_000, "a/hob", 1, "")
+                .play(220);
+
+        assertThat(played.commits("cook"))
+                .satisfiesExactly(
+                        first -> assertThat(first.decidedUs()).isBetween(50_000_000L, 60_000_000L),
+                        second -> assertThat(second.decidedUs()).isGreaterThan(205_000_000L));
+    }
+
+    @Test
+    void aSupersededEventIsNotServedWhenTheReadingBesideItMatchesAgain() {
+        Played played = kitchen("rd a/hob ('v', > 0); get a/order ('v', _)", COOK, SHUT)
+                .eventLasting("a/order", 600)
+                .sample(5_000, "a/hob", 1, "")
+                .sample(6_000, "a/order", 1, "")
+                .sample(45_000, "a/hob", 0, "")
+                .sample(50_000, "a/hob", 1, "")
+                .play(200);
+
+        assertThat(played.attempts("cook").stream().map(Played::story)).endsWith("superseded");
+        assertThat(played.moves("a/gas")).containsOnly(0L);
+    }
+
+    @Test
     void ordersInAStoreBagStayThereOnceSupersededAndANewOneIsServed() {
         Played played = kitchen("get a/notes ('v', _)", COOK, SHUT)
                 .request(5_000, "old", NORMAL, lines("put a/notes ('v', 1); put a/notes ('v', 2)"))
                 .request(50_000, "new", NORMAL, lines("put a/notes ('v', 3)"))
-                .play(60);
+                .play(200);
 
         assertThat(played.valuesIn("a/notes")).containsExactly(1L, 2L);
         assertOpensOnlyAfter50s(played, "a/gas");

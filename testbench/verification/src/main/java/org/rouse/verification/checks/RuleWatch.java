@@ -14,6 +14,7 @@ import org.rouse.record.Attempt;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
+import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.tuples.Pattern;
@@ -53,6 +54,7 @@ final class RuleWatch {
     private final List<List<Line>> groups;
     private final boolean hearsPromptly;
     private final World world;
+    private final SupersededTuples superseded;
     private final Spans obstacles;
     private final List<Need> needs = new ArrayList<>();
     private final Set<String> signature;
@@ -76,6 +78,7 @@ final class RuleWatch {
     RuleWatch(History history, Rule rule, World world) {
         this.rule = rule.runnable();
         this.world = world;
+        this.superseded = new SupersededTuples(history, this.rule, world);
         this.groups = Alternatives.groups(rule.when());
         this.hearsPromptly = hearsPromptly(history);
         List<DeviceHistory> devices = history.devicesOf(rule.lines());
@@ -139,10 +142,11 @@ final class RuleWatch {
     }
 
     void failed(Attempt attempt) {
-        // The record does not say which values or tuples a superseded match had.
         if (ThenOrder.SUPERSEDED.equals(attempt.reason())) {
             wasSuperseded = true;
-            unsure = true;
+            superseded.supersedeAllQueued();
+            // The record does not say which values a superseded match had.
+            unsure = !Binding.consumes(rule);
         }
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
@@ -154,6 +158,7 @@ final class RuleWatch {
     void deviceWiped() {
         fired = lastFiring != null && !Binding.consumes(rule);
         unsure = fired || wasSuperseded;
+        superseded.doubtItsEnd();
     }
 
     void restart(long nowUs) {
@@ -178,8 +183,7 @@ final class RuleWatch {
             boolean present = world.find(line.bag(), pattern).hasNext();
             boolean ended = line.verb() == Line.Verb.NONE ? gained && present && need.plain() : lost && !present;
             if (ended && change.seenWhole()) {
-                fired = false;
-                unsure = false;
+                matchEnded();
             }
             boolean carriesOn = line.verb() == Line.Verb.RD && need.plain() && lost && gained;
             if (!carriesOn && (lost || line.verb() != Line.Verb.GET)) {
@@ -196,16 +200,21 @@ final class RuleWatch {
                                         line.bag(), Binding.pattern(line, Map.of()))
                                 .hasNext()));
         if (hearsPromptly && nowUs - unmetSinceUs > HEARD_WITHIN_US) {
-            fired = false;
-            unsure = false;
+            matchEnded();
         }
         unmetSinceUs = unmet ? Math.min(unmetSinceUs, nowUs) : Spans.FOREVER_US;
         restart(nowUs);
     }
 
+    private void matchEnded() {
+        fired = false;
+        unsure = false;
+        superseded.matchEnded();
+    }
+
     /** Whether {@code when} can be met by a match that has not fired. */
     boolean owes() {
-        if (unsure || !(Matcher.solve(rule.when(), Map.of(), world) instanceof Matcher.Solution)) {
+        if (unsure || !(Matcher.solve(rule.when(), Map.of(), superseded.remaining()) instanceof Matcher.Solution)) {
             return false;
         }
         if (!fired || lastFiring == null) {
@@ -244,8 +253,13 @@ final class RuleWatch {
     }
 
     private boolean canCommit(List<Line> lines) {
-        return Matcher.solve(rule.when(), Map.of(), world) instanceof Matcher.Solution match
-                && Matcher.solve(lines, Map.of(), world) instanceof Matcher.Solution whole
+        // The shard may have seen an end of the match that is not sure here, and gone back to the superseded tuples.
+        return Stream.of(world, superseded.remaining()).distinct().allMatch(bags -> canCommit(lines, bags));
+    }
+
+    private boolean canCommit(List<Line> lines, Bags bags) {
+        return Matcher.solve(rule.when(), Map.of(), bags) instanceof Matcher.Solution match
+                && Matcher.solve(lines, Map.of(), bags) instanceof Matcher.Solution whole
                 && whole.effects().subList(0, match.effects().size()).equals(match.effects())
                 && whole.effects().stream().allMatch(effect -> isAccepted(effect.eventual()));
     }
