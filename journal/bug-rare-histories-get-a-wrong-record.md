@@ -26,10 +26,12 @@
 | 201663, third rule | A `safety` rule was asking a cut-off detector when all coordinators went down. The next leader left the old steps behind, so it did not fire for the second detector. | The open takeover becomes the first steps of the new timeline. They are logged, so a further outage keeps it too. |
 | 400066 | An edit cut short the question to a sound sensor, and the record blamed that sensor. | The doubt is real, and stays. It gives the edit as its cause, and names only devices that are out of touch. `honest-doubt` accepts a doubt with no name at an edit of its rule. |
 | three jams that end together | A sure miss was named by its beginning. A late reading then moved that, and the rest was missed again. | The verdict waits for the lines on which the beginning rests. |
+| 700130 | A timer ran into an outage of all coordinators, so its match was measured by the date. A power cut lost the age of its end, which was guessed from a sample before the outage. Turning that guess into a date added the outage, and 12 s passed for 50. A date that was behind until the outage did the same. | The date proves nothing. Such a miss is sure only if the lines were seen to hold for the rule's time on the steady clock. A match that really was long now gets `may_have_missed` too, and still its alarm. |
 
 ## Wrong guesses
 
 - *Take the outage's length off a guessed time.* In 300434 the log had no length for it, so the step moved by a microsecond.
+- *Distrust the date only where the end is a guess.* That would mend 700130, but not a date that jumps, or differs between two leaders. Not built.
 - *Any late start beside a forgotten line is a doubt.* A second detector that fitted in an outage then got a false record. It is one only if the match needs the forgotten line.
 - *It is no doubt if a match stands at that time.* The forgotten line may have cleared and fitted again, as in 201663.
 - *Carry the takeover with its old time.* Readings from the outage seem older than it, and would be squeezed in behind it. It is put before all times instead. Not built.

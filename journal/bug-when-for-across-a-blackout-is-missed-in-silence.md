@@ -6,8 +6,8 @@
 
 **Cause.** The steady clock does not count such an outage, so the sample that ended the match was dated before its beginning.
 
-**Fix.** The mark also holds the date of the match's beginning, and notes that it has crossed an outage. Such a match is judged by the date. That only decides a record, never a firing.
-The date may be wrong, so a `safety` rule raises "may have missed a match" even where it says that the match was short.
+**Fix.** The mark also holds the date of the match's beginning, and notes that it has crossed an outage. Such a match gets a record however short it seems, which says "may have missed a match".
+At first the miss was sure if the match was long by the date. That gave [false records](bug-rare-histories-get-a-wrong-record.md) (seed 700130).
 
 **Cost.** Two logged fields of cluster version 3. A `safety` match that was too short, and crossed a blackout, raises an alarm.
 

@@ -1,5 +1,6 @@
 package org.rouse.shard.firing;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,12 +192,12 @@ final class Verdicts {
         return false;
     }
 
-    private boolean isDueAtAnyLength(Match match) {
-        return history.crossedWallUs(match) != null || (inheritsDebt && timeline.beganUs(match) == firstBeganUs);
+    private boolean isInheritedDebt(Match match) {
+        return inheritsDebt && timeline.beganUs(match) == firstBeganUs;
     }
 
     private boolean wasDue(Match match) {
-        if (isDueAtAnyLength(match)) {
+        if (history.crossedWallUs(match) != null || isInheritedDebt(match)) {
             return true;
         }
         if (dwellUs > 0) {
@@ -231,11 +232,13 @@ final class Verdicts {
             if (!unheard.isEmpty() && stage == Stage.MAY_WAIT && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
                 return false;
             }
+            Long crossedWallUs = history.crossedWallUs(match);
             if (!isSure && !unheard.isEmpty()) {
                 lacksAnswers("", unheard, needsRecord);
-            } else if (isShortByTheDate(match)) {
-                failures.mayHaveMissed(
-                        rule, "its timer was running when all coordinators went down", List.of(), needsRecord);
+            } else if (!isSure && crossedWallUs != null) {
+                String why = "its timer was running when all coordinators went down, for a match that began at "
+                        + Instant.ofEpochSecond(crossedWallUs / 1_000_000);
+                failures.mayHaveMissed(rule, why, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
             } else if (!isSure && isSqueezed(match)) {
                 List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
                 failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
@@ -284,8 +287,9 @@ final class Verdicts {
                 || !timeline.truth.mayHold(atUs, isUnknown);
     }
 
+    /** Only the steady clock proves a length. It misses an outage, but the date can jump, and would add the outage to a guessed end too. */
     private boolean surelyLasted(Match match) {
-        boolean anyLengthWillDo = isDueAtAnyLength(match);
+        boolean anyLengthWillDo = isInheritedDebt(match);
         NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
         Long sinceUs = null;
         for (long atUs : times) {
@@ -313,13 +317,6 @@ final class Verdicts {
                         && (step.isGuess()
                                 || (track.isForgottenAt(fromUs)
                                         && !(timeline.isHead(match) && track.stepsAt(match.endUs())))));
-    }
-
-    private boolean isShortByTheDate(Match match) {
-        Long crossedWallUs = history.crossedWallUs(match);
-        return crossedWallUs != null
-                && match.endUs() - timeline.beganUs(match) < dwellUs
-                && tenure.wallUs(match.endUs()) - crossedWallUs < dwellUs;
     }
 
     /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */

@@ -125,6 +125,25 @@ class TimedMissTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"24, may have missed [a/smoke]", "40, may have missed []"})
+    void aPowerCutBeforeOrAfterAShortMatchsEndInAnOutageMakesNoSureMiss(int cutAtS, String story) {
+        Stage stage = acrossABlackout(SMOKE, 6)
+                .fault("at: %ds, do: kill, target: device a/smoke, for: 18s".formatted(cutAtS));
+
+        assertThat(stage.play(150).attempts("purge")).extracting(Played::story).containsExactly(story);
+    }
+
+    @Test
+    void aDateThatWasBehindUntilAnOutageMakesNoSureMissOfAShortMatch() {
+        Stage stage = acrossABlackout(SMOKE, 6);
+        for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
+            stage.at(10_000, campus -> campus.jumpWallClock(name, -60_000_000));
+        }
+
+        assertThat(stage.play(150).attempts("purge")).extracting(Played::story).containsExactly("may have missed []");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"safety", "manual", "normal", "comfort"})
     void aMissedMatchOfARuleWithAnAlarmLineRaisesAnAlarmAtAnyPriority(String priority) {
         String rule = "rule %1$s; priority %2$s; when for 1m; rd a/%1$s (\"v\", > 8); do; alarm \"too warm\"; end";
