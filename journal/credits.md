@@ -35,6 +35,6 @@ So on real processes it gains nothing but a return that is some seconds sooner, 
 - **The start is too late for a deep overload.** In `shard-bench` the first turns took over a second, and the queue needed five seconds to drain.
 - **Fixed costs** were about a tenth of a calm leader's time there, which is all of it at eight times.
 - **A starved gateway** has no limit on the frames that it reads, and no lane for outcomes among them. Serving its newest transactions first did nothing.
-- The 150-cell runs kept no logs, so which of these struck there is not known. Nor is the cause of their `no-silent-miss`, which fails without credits too. In one earlier run a commit took 4 s to be logged, and the check took its token to have been free until then.
+- The 150-cell runs kept no logs, so which of these struck there is not known. Nor is the cause of their `no-silent-miss`, which fails without credits too. In one earlier run a commit took 4 s to be logged, and the check [took its token to have been free until then](bug-checks-misjudge-a-starved-log.md).
 
 **Wrong guess.** That the simulation's share would hold roughly. It has no compiler, and its starved nodes look busy, so they keep their buildings. When they did not, it collapsed as well.

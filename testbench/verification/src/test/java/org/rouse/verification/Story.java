@@ -82,6 +82,7 @@ final class Story {
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> numbers = new HashMap<>();
     private Settings settings = Settings.of(1, Duration.ZERO, Duration.ofSeconds(200));
+    private String mode = "sim";
     private String protocol = "wake-aware";
     private double loss = 0.1;
     private double endMs = 205_000;
@@ -134,6 +135,11 @@ final class Story {
 
     Story lossless() {
         loss = 0;
+        return this;
+    }
+
+    Story onRealProcesses() {
+        mode = "run";
         return this;
     }
 
@@ -207,7 +213,7 @@ final class Story {
     List<RecordLine> lines() {
         List<RecordLine> all = new ArrayList<>(lines);
         all.sort(comparingLong(line -> line instanceof DeviceLine seen ? seen.atUs() : 0));
-        all.add(new RecordLine.Run("sim", protocol, 1, 0, us(endMs)));
+        all.add(new RecordLine.Run(mode, protocol, 1, 0, us(endMs)));
         return all;
     }
 

@@ -75,7 +75,7 @@ final class ShownInTime {
     /** The record of real processes cannot tell a late part from a machine that was short of time for a second. */
     private static boolean isJudged(History history) {
         Settings.Radio radio = history.scenario().settings().radio();
-        return history.record().run().mode().equals("sim") && radio.access() == Settings.Access.QUEUE;
+        return history.isSimulated() && radio.access() == Settings.Access.QUEUE;
     }
 
     private static Set<String> cellsWithCrowds(History history) {

@@ -63,21 +63,21 @@ public final class Votes {
                 || (!pattern.fits(requireNonNull(sample.tuple())) && !Deadbands.hides(device, sample, pattern));
     }
 
-    /** The bound holds at the proposal. Only a fault of coordinators can hold the commit up beyond it, and the cluster must then say so. */
+    /**
+     * The bound holds at the proposal. Only a stalled log can hold the commit up beyond it, and the cluster must then say so. In simulation
+     * that takes a fault of coordinators. Real ones can also be short of processor time, which no record shows.
+     */
     static void fresh(History history, Findings findings) {
         Spans slowLog = history.outages().disturbing(FaultLine.Target.COORDINATOR);
-        Map<String, RecordLine.StaleVote> reports = new HashMap<>();
-        history.record()
-                .extras(RecordLine.StaleVote.class)
-                .forEach(report -> reports.putIfAbsent(report.txn(), report));
         long stalestUs = STALEST_US + history.record().uncertaintyUs();
         for (Contradiction stale : contradictions(history)) {
             if (stale.staleUs() <= stalestUs) {
                 continue;
             }
-            RecordLine.StaleVote report = reports.get(stale.commit().attempt().txn());
+            RecordLine.StaleVote report = history.staleVote(stale.commit());
             String wrong = null;
-            if (!slowLog.touches(stale.sample().atUs(), stale.commit().decidedUs())) {
+            if (history.isSimulated()
+                    && !slowLog.touches(stale.sample().atUs(), stale.commit().decidedUs())) {
                 wrong = "";
             } else if (report == null) {
                 wrong = ", and no stale vote was reported";

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.BadRecordException;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.record.RunRecord;
 import org.rouse.rules.Line;
@@ -40,6 +41,7 @@ public final class History {
     private static final long CLOSING_US = 10 * Times.SECOND_US;
 
     private static final int LARGE_COMMITS = 10_000;
+    private static final String SIMULATED = "sim";
 
     private final Scenario scenario;
     private final RunRecord record;
@@ -51,6 +53,7 @@ public final class History {
     private final Map<String, Attempt> attempts = new HashMap<>();
     private final Map<String, List<Commit>> firings = new HashMap<>();
     private final Map<String, List<Attempt>> failures = new HashMap<>();
+    private final Map<String, RecordLine.StaleVote> staleVotes = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
     private final Set<String> keysAcrossSites = new HashSet<>();
     private final Map<String, DeviceHistory> devices = new LinkedHashMap<>();
@@ -62,7 +65,7 @@ public final class History {
     public History(Scenario scenario, RunRecord record) {
         this.scenario = scenario;
         this.record = record;
-        this.slackUs = record.uncertaintyUs() + (record.run().mode().equals("sim") ? 0 : PROCESS_SLACK_US);
+        this.slackUs = record.uncertaintyUs() + (record.run().mode().equals(SIMULATED) ? 0 : PROCESS_SLACK_US);
         this.outages = new Outages(scenario, record.faults());
         scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule.runnable()));
         scenario.requests().stream()
@@ -74,6 +77,7 @@ public final class History {
         for (DeviceLine line : record.devices()) {
             ofTheSite(devices.get(line.device()), line.device()).lines().add(line);
         }
+        record.extras(RecordLine.StaleVote.class).forEach(report -> staleVotes.putIfAbsent(report.txn(), report));
         Map<String, String> homes = new HashMap<>();
         for (Attempt attempt : record.transactions()) {
             if (attempts.putIfAbsent(attempt.txn(), attempt) != null) {
@@ -108,6 +112,15 @@ public final class History {
 
     public Outages outages() {
         return outages;
+    }
+
+    public boolean isSimulated() {
+        return record.run().mode().equals(SIMULATED);
+    }
+
+    /** The cluster's first report that this commit's votes grew too old in the log. */
+    public RecordLine.@Nullable StaleVote staleVote(Commit commit) {
+        return staleVotes.get(commit.attempt().txn());
     }
 
     /** How far apart two processes may have timed the same moment. */

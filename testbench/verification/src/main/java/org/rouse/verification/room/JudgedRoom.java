@@ -123,19 +123,25 @@ public final class JudgedRoom {
                     .filter(Objects::nonNull)
                     .distinct()
                     .sorted(comparingInt(Commit::index))
-                    .forEach(commit -> steps.add(step(bag, commit)));
+                    .forEach(commit -> steps.add(step(bag, commit, steps.get(steps.size() - 1))));
             return steps;
         });
     }
 
     /** A bag shows another building's commit only once its shard has heard of it, which a fault can put off. */
-    private Step step(BagHistory bag, Commit commit) {
-        long atUs = commit.decidedUs();
-        long lateUs = commit.home().equals(Names.building(bag.name()))
-                ? 0
-                : slowFeeds.firstGapUs(atUs, Times.SECOND_US) - atUs;
+    private Step step(BagHistory bag, Commit commit, Step previous) {
+        boolean atHome = commit.home().equals(Names.building(bag.name()));
+        long atUs = atHome ? Math.max(previous.atUs(), proposedUs(commit)) : commit.decidedUs();
+        long lateUs = atHome ? 0 : slowFeeds.firstGapUs(atUs, Times.SECOND_US) - atUs;
         long blurUs = Times.SECOND_US / 2 + history.slackUs() + Math.min(lateUs, history.endUs());
-        return new Step(atUs, after(bag, commit.index()), commit.home(), blurUs, atUs + lateUs, commit.attempt());
+        return new Step(
+                atUs, after(bag, commit.index()), commit.home(), blurUs, commit.decidedUs() + lateUs, commit.attempt());
+    }
+
+    /** A leader's rules see a commit from its proposal on. The record tells that from the decision only where a stale vote was reported. */
+    private long proposedUs(Commit commit) {
+        RecordLine.StaleVote report = history.staleVote(commit);
+        return report == null ? commit.decidedUs() : Math.max(commit.begunUs(), commit.decidedUs() - report.waitedUs());
     }
 
     private static List<Tuple> after(BagHistory bag, int commit) {
