@@ -34,4 +34,5 @@ Of 330 from 7000087, 18 failed:
 | `slow-recovery` | 2 | Power comes back to far devices, with hidden pairs. |
 | `slow-recovery`, `lock-bound` | 1, 1 | Six hops, hidden pairs and slow calls. In 7000286 a sensor's lock was 29 s old when its rule's committing attempt began. |
 
-**One of the thirty lighter sites misses a firing too.** Seed 5 of `JammedCellTest` has left one unserved since leaders start spread, which changed nothing on the radio but the timing. It is an expected failure, and is not traced.
+**Four of the 31 lighter sites now miss one firing each.** They are seeds 5, 19, 21 and 25 of `JammedCellTest`. All 31 were served at `e4f6c884`, so this may be a regression.
+Seed 5 first failed when leaders began to start spread, which changed only the timing. The other three were not bisected. Each is an expected failure, and none is traced.

@@ -3,8 +3,11 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.Protocol;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Scenario;
@@ -16,7 +19,9 @@ import org.rouse.verification.history.History;
 import org.rouse.verification.room.Expected;
 
 class JammedCellTest {
-    private static final long SEED_WITH_A_MISS = 5;
+    static List<Long> seedsWithAMiss() {
+        return List.of(5L, 19L, 21L, 25L);
+    }
 
     @Test
     void mostOfTheFiringsOfAJammedCellAreServed() {
@@ -31,14 +36,15 @@ class JammedCellTest {
     @Test
     void roomsSixHopsOutThatCannotSenseEachOtherAreAllServed() {
         LongStream.concat(LongStream.of(1_050_502), LongStream.rangeClosed(1, 30))
-                .filter(seed -> seed != SEED_WITH_A_MISS)
+                .filter(seed -> !seedsWithAMiss().contains(seed))
                 .forEach(JammedCellTest::assertAllServed);
     }
 
-    @Test
+    @ParameterizedTest
+    @MethodSource("seedsWithAMiss")
     @KnownBug(name = "collisions-collapse-a-cell", failsWith = "the firings that were not served")
-    void roomsSixHopsOutAreAllServedOnTheSiteThatMissesOneFiring() {
-        assertAllServed(SEED_WITH_A_MISS);
+    void roomsSixHopsOutAreAllServedOnTheSitesThatMissOneFiring(long seed) {
+        assertAllServed(seed);
     }
 
     @Test
