@@ -20,6 +20,7 @@ import org.rouse.messages.proto.HighWater;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
@@ -124,6 +125,21 @@ final class TestGateway {
                                     .setNumber(samples.merge(device, 1L, Long::sum))
                                     .setValue(Protos.data(Value.of(value)))));
         }
+    }
+
+    /** Two samples, of which the shard gets the newer and a summary of the other. */
+    void sampleAfterSkipping(String device, long skipped, long value) {
+        send(
+                device,
+                GatewayItem.newBuilder()
+                        .setSample(Sample.newBuilder()
+                                .setNumber(samples.merge(device, 2L, Long::sum))
+                                .setAgeMs(0)
+                                .setValue(Protos.data(Value.of(value)))
+                                .setSkipped(Skipped.newBuilder()
+                                        .setCount(1)
+                                        .setLeast(Protos.data(Value.of(skipped)))
+                                        .setGreatest(Protos.data(Value.of(skipped))))));
     }
 
     void lateSample(String device, long value, long ageMs) {

@@ -116,6 +116,11 @@ final class Ballots {
         cells.showsMoreThanTheLog(device);
     }
 
+    /** A summary has been logged in place of the samples from {@code first} to {@code last}. */
+    void skipped(String device, long first, long last) {
+        claims.parts(device).forEach(part -> part.skipped(first, last));
+    }
+
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {
         if (reading != null) {
@@ -187,7 +192,9 @@ final class Ballots {
             case OK -> {
                 if (part.awaitsAnswer() && vote.getAsk() >= part.ask()) {
                     part.earlyVote = caughtUp ? null : vote;
-                    if (caughtUp) {
+                    if (caughtUp && !part.hasVote() && part.mayHaveSkipped(vote.getSample())) {
+                        askAfresh(part);
+                    } else if (caughtUp) {
                         accept(part, vote);
                     }
                 }
@@ -218,6 +225,13 @@ final class Ballots {
                         claim -> claim.branch.failed(
                                 Reason.NOK, claim.bag, "the device is full, faulty or in manual override"));
         }
+    }
+
+    /** The device has voted on a reading whose value the log will never have, so no commit could name it. */
+    private void askAfresh(NumberedPart part) {
+        // A reader may move to a part whose vote has been counted already.
+        part.served.forEach(claim -> claim.laterReadings.forEach(claim::reads));
+        voidVote(part, claim -> null);
     }
 
     private void accept(NumberedPart part, Vote vote) {

@@ -431,6 +431,9 @@ public final class Devices implements Cells.Listener {
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
         IndexedBag bag = requireNonNull(tenure.state().shelves().bag(name));
+        if (sample.hasSkipped()) {
+            ballots.skipped(name, firstNumberOf(sample), sample.getNumber() - 1);
+        }
         ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())));
         if (sample.getKind() != Sample.Kind.READING) {
             tenure.wakeups().signal(name);

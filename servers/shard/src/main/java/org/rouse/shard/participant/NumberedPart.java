@@ -85,6 +85,8 @@ final class NumberedPart {
     private boolean voted;
     private boolean answered;
     private long vouchedUs;
+    private long firstSkipped = Long.MAX_VALUE;
+    private long lastSkipped;
 
     NumberedPart(DeviceSpec device, long number) {
         this.device = device;
@@ -109,6 +111,17 @@ final class NumberedPart {
         voted = true;
         answered = true;
         vouchedUs = drifted ? vouchedUs : atUs;
+    }
+
+    /** The log has only a summary of the device's samples from {@code first} to {@code last}. */
+    void skipped(long first, long last) {
+        firstSkipped = Math.min(firstSkipped, first);
+        lastSkipped = last;
+    }
+
+    /** It is also true of a logged sample between two summaries. */
+    boolean mayHaveSkipped(long sample) {
+        return firstSkipped <= sample && sample <= lastSkipped;
     }
 
     int ask() {
