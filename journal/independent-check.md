@@ -169,6 +169,8 @@ One run a row, on 10 shared cores, at load averages of 55 to 120. "New" are the 
 | 6f41b36b | As seed 71004, with `--seed 71006 --cells 12 --firings 120 --lasting-seconds 25`, and `STARVED_SHARE` lowered to 0.06 | 44 passed, 1 failed: `enough-commits` |
 | 1ab44b2d | As in `.ci/run` | 45 passed |
 | 38102dee, merged with the changes for the worst radio links | As in `.ci/run` | 45 passed |
+| 20e347ad | `--peak --blackouts --seed 72001`, on 16 cores, three of them shared | 38 passed, 7 failed. `valid-at-decision` found [a wrong commit](bug-vote-on-a-skipped-reading.md). The others are lateness: `action-bound`, `long-hold-lasts`, `rejoins-in-time`, `keeps-serving`, `enough-commits` and `recovers`. |
+| 3a615dc8 | `--peak --blackouts --seed 72002`, on 32 cores, six of them shared | 43 passed, 2 failed: [`budget-is-earned` and `rejoins-in-time`](bug-peak-faults-hold-a-rule-back.md) |
 
 Two more never began, for a mistyped drill and a missing build.
 
