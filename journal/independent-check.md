@@ -171,6 +171,8 @@ One run a row, on 10 shared cores, at load averages of 55 to 120. "New" are the 
 | 38102dee, merged with the changes for the worst radio links | As in `.ci/run` | 45 passed |
 | 20e347ad | `--peak --blackouts --seed 72001`, on 16 cores, three of them shared | 38 passed, 7 failed. `valid-at-decision` found [a wrong commit](bug-vote-on-a-skipped-reading.md). The others are lateness: `action-bound`, `long-hold-lasts`, `rejoins-in-time`, `keeps-serving`, `enough-commits` and `recovers`. |
 | 3a615dc8 | `--peak --blackouts --seed 72002`, on 32 cores, six of them shared | 43 passed, 2 failed: [`budget-is-earned` and `rejoins-in-time`](bug-peak-faults-hold-a-rule-back.md) |
+| a9673025 | As in `.ci/run` | 45 passed |
+| a9673025 | `--peak --blackouts --seed 72003`, on 32 idle cores | 45 passed. Nothing had been changed for the two failures above. |
 
 Two more never began, for a mistyped drill and a missing build.
 
