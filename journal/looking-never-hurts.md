@@ -1,6 +1,6 @@
 # Looking must not hold a leader up
 
-## Reads of a large bag
+## Reads of a large bag (`reading-a-large-bag-unseats-leaders`)
 
 **Showed.** A bag of 900,000 tuples fitted a 2 GiB heap. Each shape of pattern built an index, which no limit counted, so a viewer's twelve shapes filled the heap of one leader after another.
 
@@ -16,7 +16,7 @@
 | A fixed limit for large bags | Thirty bags of 30,000 tuples fill the heap in the same way. |
 | Scan the live bag, with no copy | It needs an iterator that outlasts changes, and the answer must be mended for tuples that have gone since. |
 
-## Pages of all buildings
+## Pages of all buildings (`listing-devices-unseats-leaders`)
 
 **Showed.** For each page of 1,000 devices, each of 140 buildings sent 1,000 rows. Listing 400,000 devices changed every leader.
 
