@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Consent;
 import org.rouse.messages.Units;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
@@ -126,10 +127,10 @@ public final class Disarming {
 
     /** What has to be done at the device before it works again, if anything. A gateway takes up its wired equipment by itself. */
     private static @Nullable String visit(DeviceSpec before, DeviceSpec after) {
-        if (after.hasModbus()) {
+        if (Wiring.isWired(after)) {
             return null;
         }
-        if (before.hasModbus() || Strandings.listsAnotherUnit(before, after)) {
+        if (Wiring.isWired(before) || Strandings.listsAnotherUnit(before, after)) {
             return "its new unit has joined";
         }
         if (!before.getCell().equals(after.getCell())) {

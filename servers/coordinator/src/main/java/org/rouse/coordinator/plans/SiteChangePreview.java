@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.Fittings;
@@ -87,7 +88,7 @@ public final class SiteChangePreview {
         if (!was.getName().equals(device.getName())) {
             renamed.add(was.getName() + " to " + device.getName() + ", which " + fate(was, device));
         }
-        if (device.hasModbus()) {
+        if (Wiring.isWired(device)) {
             // Its gateway takes up new points and settings by itself.
             return;
         }

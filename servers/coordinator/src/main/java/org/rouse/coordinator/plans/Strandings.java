@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ModbusMappings;
 import org.rouse.messages.Units;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldClaim;
@@ -43,7 +44,7 @@ public final class Strandings {
     /** {@code after} is null if the device's building no longer has it. */
     private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {
         boolean leavesItsWire() {
-            return before.hasModbus() && (after == null || !after.getCell().equals(before.getCell()));
+            return Wiring.isWired(before) && (after == null || !after.getCell().equals(before.getCell()));
         }
 
         /**
@@ -54,7 +55,7 @@ public final class Strandings {
             if (after == null) {
                 return false;
             }
-            return before.hasModbus()
+            return Wiring.isWired(before)
                     ? !mapping(before).equals(mapping(after))
                     : !after.getCell().equals(before.getCell())
                             || listsAnotherUnit(before, after)
@@ -71,6 +72,7 @@ public final class Strandings {
             return DeviceSpec.newBuilder()
                     .addAllPoints(device.getPointsList())
                     .setModbus(ModbusMappings.of(device.getModbus()))
+                    .setBacnet(Wiring.mapping(device.getBacnet()))
                     .build();
         }
     }

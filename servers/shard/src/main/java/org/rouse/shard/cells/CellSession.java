@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -148,7 +149,7 @@ final class CellSession {
             members.forEach(device -> devices.put(device.getAddress(), device));
             paths.keySet().retainAll(devices.keySet());
             versions.keepOnly(spec, devices.keySet());
-            wired = members.stream().filter(DeviceSpec::hasModbus).toList();
+            wired = members.stream().filter(Wiring::isWired).toList();
             reopen();
         }
     }
@@ -303,7 +304,7 @@ final class CellSession {
     }
 
     private Link linkOf(DeviceSpec device) {
-        return wireIsApart && device.hasModbus() ? wire : main;
+        return wireIsApart && Wiring.isWired(device) ? wire : main;
     }
 
     private void receive(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -331,7 +332,7 @@ public final class Cells {
 
     /** Whether some gateway can talk to the device. */
     public boolean reaches(DeviceSpec device) {
-        return device.hasModbus() ? isServed(device.getCell()) : isOnAir(device.getCell());
+        return Wiring.isWired(device) ? isServed(device.getCell()) : isOnAir(device.getCell());
     }
 
     /** Each counts only this building's devices. */

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -136,7 +137,7 @@ final class DeviceAlarms {
 
     private String override(String device) {
         DeviceSpec spec = tenure.plan().devices().get(device);
-        if (spec == null || !spec.hasModbus()) {
+        if (spec == null || !Wiring.isWired(spec)) {
             return "the device is in manual override";
         }
         String formers = tenure.state().device(device).leased().getFormersList().stream()

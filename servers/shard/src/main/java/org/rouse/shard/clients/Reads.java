@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.DeviceSpec;
@@ -64,7 +65,7 @@ public final class Reads {
         Parcel contents = new Parcel(READ_MIB, mostBytes);
         BagContents.Bag.Builder share = contents.begin(name, shown).addAllHolds(HoldRows.of(tenure, name));
         DeviceSpec device = tenure.plan().devices().get(name);
-        if (device != null && device.hasModbus()) {
+        if (device != null && Wiring.isWired(device)) {
             share.setHealth(HealthFacts.word(tenure.state(), device))
                     .addAllStanding(Standings.of(tenure.state(), device));
         }

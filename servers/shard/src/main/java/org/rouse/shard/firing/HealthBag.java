@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
@@ -175,7 +176,7 @@ public final class HealthBag implements Cells.Listener {
             return shown;
         }
         Service service =
-                (device.hasModbus() ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
+                (Wiring.isWired(device) ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
         boolean wasSilent =
                 shown == Fitness.SILENT || (shown == Fitness.OUT_OF_SERVICE && state.isSilentUnderItsMark());

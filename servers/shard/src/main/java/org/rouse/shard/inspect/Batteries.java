@@ -2,6 +2,7 @@ package org.rouse.shard.inspect;
 
 import java.util.Map;
 import org.rouse.messages.Figures;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Fitness;
@@ -18,7 +19,7 @@ public final class Batteries {
 
     /** A plan gives a device on the mains the allowance of a radio that never sleeps. */
     static boolean powers(DeviceSpec device) {
-        return !device.hasModbus() && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
+        return !Wiring.isWired(device) && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
     }
 
     public static BatteryRow row(Tenure tenure, DeviceSpec device) {

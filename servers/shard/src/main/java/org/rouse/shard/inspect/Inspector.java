@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Units;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
@@ -138,7 +139,7 @@ public final class Inspector {
         return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
-                .setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
+                .setHardwareId(Wiring.isWired(device) ? "" : HardwareId.text(Units.hardwareId(device)))
                 .setHealth(health(device))
                 .setNeverJoined(state.incarnation() == 0)
                 .addAllTuples(newest(tenure.state().shelves().entries(name)))

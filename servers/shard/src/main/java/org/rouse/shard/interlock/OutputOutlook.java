@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Op;
@@ -100,7 +101,7 @@ public record OutputOutlook(
             unknown = earlier.isEmpty() ? Doubt.PENDING : unknown;
         }
         boolean isOverridden = device.condition() == Fitness.OVERRIDE;
-        Value seen = spec.hasModbus() ? seen(device, point) : null;
+        Value seen = Wiring.isWired(spec) ? seen(device, point) : null;
         if (seen != null) {
             lingering.put(seen, isOverridden ? Doubt.OVERRIDE : Doubt.EQUIPMENT);
         } else if (isOverridden) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -353,7 +354,7 @@ final class Binder {
 
     private @Nullable Progress refusal(Branch branch, DeviceSpec device, Tuple command) {
         String refusal = command.size() < 2 ? null : DeviceLines.refusal(device, command);
-        if (refusal == null && device.hasModbus()) {
+        if (refusal == null && Wiring.isWired(device)) {
             refusal = FormerGateways.objection(tenure, device, command.get(0));
         }
         return refusal == null ? null : nok(branch, device.getName(), refusal);

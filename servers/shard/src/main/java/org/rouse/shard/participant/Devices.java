@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
@@ -154,8 +155,10 @@ public final class Devices implements Cells.Listener {
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
                 .putAllBriefHoldsLeftMs(
-                        device.hasModbus() ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs()) : Map.of())
-                .setOverridden(device.hasModbus() && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
+                        Wiring.isWired(device)
+                                ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs())
+                                : Map.of())
+                .setOverridden(Wiring.isWired(device) && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
                 .setRadioVersion(Fittings.radioVersion(tenure.state(), device))
                 .build();
     }
@@ -344,7 +347,7 @@ public final class Devices implements Cells.Listener {
      */
     private void tookSnapshot(DeviceSpec device, DeviceState state) {
         for (PendingPart part : List.copyOf(state.pending().values())) {
-            if (part.getInSnapshot() && device.hasModbus()) {
+            if (part.getInSnapshot() && Wiring.isWired(device)) {
                 orders.commitAgain(device, part);
             } else if (part.getInSnapshot()) {
                 applied(device, part, GatewayItem.getDefaultInstance());
@@ -400,7 +403,7 @@ public final class Devices implements Cells.Listener {
         // The first boot is that of a join, which has been judged.
         if (sample.getKind() == Sample.Kind.BOOT && sample.getNumber() > 1) {
             timedParts.restarted(
-                    name, takenUs, sample.getHoldsGoOn(), device.hasModbus() ? "lost its gateway" : "lost power");
+                    name, takenUs, sample.getHoldsGoOn(), Wiring.isWired(device) ? "lost its gateway" : "lost power");
         } else if (sample.getKind() == Sample.Kind.READING) {
             timedParts.reported(name, takenUs, sample);
         }
@@ -495,7 +498,7 @@ public final class Devices implements Cells.Listener {
             if (part.hasTimed()) {
                 timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
             }
-            if ((part.hasTimed() || device.hasModbus()) && ack.getBegan().getDropped()) {
+            if ((part.hasTimed() || Wiring.isWired(device)) && ack.getBegan().getDropped()) {
                 drop(device.getName(), part, TimedParts.whyDropped(part.getTimed(), ack.getBegan()), true);
             } else {
                 tenure.log()

@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.function.Consumer;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.HandBack;
@@ -37,7 +38,7 @@ public final class HandBacks {
             answer.setNotFound("the site has no device " + Names.quoted(order.getDevice()));
         } else if (order.getBy().length() > Limits.NAME_CHARS) {
             answer.setMistake("a name has at most " + Limits.NAME_CHARS + " characters");
-        } else if (!device.hasModbus()) {
+        } else if (!Wiring.isWired(device)) {
             answer.setMistake(device.getName() + " is not wired; its override ends at its own switch");
         } else if (order.getOldGatewayIsOff()) {
             FormerGateways.forget(tenure, device, any -> true);

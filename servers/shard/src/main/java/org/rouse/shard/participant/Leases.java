@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
@@ -46,7 +47,7 @@ public final class Leases implements Cells.Listener {
     @Override
     public Member member(DeviceSpec device) {
         Member member = next.member(device);
-        if (!device.hasModbus()) {
+        if (!Wiring.isWired(device)) {
             return member;
         }
         FormerGateways.noteMove(tenure, device);
@@ -67,12 +68,12 @@ public final class Leases implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
-        if (item.hasApplied() && device.hasModbus()) {
+        if (item.hasApplied() && Wiring.isWired(device)) {
             noteApplied(device, item.getIncarnation(), item.getApplied());
         }
         if (!item.hasLeaseRequest()) {
             next.heard(device, item);
-        } else if (device.hasModbus()) {
+        } else if (Wiring.isWired(device)) {
             requested(device, item.getIncarnation(), item.getLeaseRequest());
         }
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -107,7 +108,7 @@ final class Reach {
 
     /** Whether it has answered a ping promptly since then. One without a wake-up receiver cannot be timed, and passes. */
     boolean answersPromptly(DeviceSpec device, Urgency urgency, long sinceUs) {
-        Pings.Result result = device.getOnDemand() && !device.hasModbus()
+        Pings.Result result = device.getOnDemand() && !Wiring.isWired(device)
                 ? pings.test(device, sinceUs, tenure.steadyUs())
                 : Pings.Result.PROMPT;
         if (result == Pings.Result.DUE) {

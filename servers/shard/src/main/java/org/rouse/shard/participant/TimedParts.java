@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Apart;
 import org.rouse.messages.proto.Began;
@@ -76,7 +77,7 @@ public final class TimedParts {
     boolean isOverUnheard(DeviceSpec device, TimedPart part) {
         return part.getOnlyHolds()
                 && tenure.steadyUs() >= start(part).getAtUs() + part.getLongestMs() * 1000
-                && !device.hasModbus()
+                && !Wiring.isWired(device)
                 && Fittings.radioVersion(tenure.state(), device) != GatewayLink.VERSION;
     }
 
@@ -85,7 +86,7 @@ public final class TimedParts {
         TimedPart timed = part.getTimed();
         Timing timing = timed.getTiming();
         String name = part.getCommittedAs().isEmpty() ? device.getName() : part.getCommittedAs();
-        boolean exact = began != null && !began.getInexact() && !(device.hasModbus() && timing.getCrossedOutage());
+        boolean exact = began != null && !began.getInexact() && !(Wiring.isWired(device) && timing.getCrossedOutage());
         boolean sharesStart = timing.getShared() && timed.getShortestMs() > 0;
         Began told = began == null || (sharesStart && !exact) ? Began.getDefaultInstance() : began;
         Span holds = span(timing, told.getHoldsMs(), exact);
@@ -108,7 +109,7 @@ public final class TimedParts {
             compare(timing, name, commands, new Span(0, 0));
         } else if (!timing.getShared()) {
             // On the radio all of one part takes effect at once.
-            boolean withTheHold = timed.getShortestMs() > 0 && !device.hasModbus();
+            boolean withTheHold = timed.getShortestMs() > 0 && !Wiring.isWired(device);
             if (timed.getShortestMs() > 0 && holds.mostMs > unremarkableMs(timing)) {
                 note(timing, name, true, holds);
             }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
@@ -251,7 +252,7 @@ final class DeviceFacts {
                     op,
                     steadyUs,
                     state.factVersion >= 4 ? ActuatorHolds.BRIEF_MAY_LAG_US : 0,
-                    requireNonNull(state.plan.devices().get(op.getBag())).hasModbus(),
+                    Wiring.isWired(requireNonNull(state.plan.devices().get(op.getBag()))),
                     number -> state.factVersion >= 3 && device.pending.containsKey(number));
             if (state.factVersion < 3) {
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);

@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.List;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.TupleData;
@@ -14,7 +15,7 @@ public final class Standings {
 
     /** Empty while the equipment is unheard, since an old reading would pass for the present one. */
     public static List<TupleData> of(ShardState state, DeviceSpec device) {
-        if (!device.hasModbus() || !areCurrent(state, device)) {
+        if (!Wiring.isWired(device) || !areCurrent(state, device)) {
             return List.of();
         }
         return state.device(device.getName()).leased().getOutputsList().stream()
