@@ -152,8 +152,13 @@ final class Views {
         JsonWriter.objects(json, "rooms", status.margin().rooms(), room -> {
             place(json, room.place());
             JsonWriter.strings(json, "coordinators", room.coordinators());
-            JsonWriter.strings(json, "loss_stops", room.stops());
-            json.writeBooleanField("loss_stops_catalog", room.stopsCatalog());
+            if (room.outOfReach()) {
+                json.writeNullField("loss_stops");
+                json.writeNullField("loss_stops_catalog");
+            } else {
+                JsonWriter.strings(json, "loss_stops", room.stops());
+                json.writeBooleanField("loss_stops_catalog", room.stopsCatalog());
+            }
         });
         JsonWriter.strings(json, "former_buildings", status.formerBuildings());
         JsonWriter.objects(json, "buildings", status.buildings(), building -> {

@@ -871,8 +871,8 @@ components:
         site: {type: string, nullable: true}
         room: {type: string}
         coordinators: {type: array, items: {type: string}}
-        loss_stops: {type: array, items: {type: string}, description: "The buildings that serve now, and would stop if this room were lost."}
-        loss_stops_catalog: {type: boolean}
+        loss_stops: {type: array, nullable: true, items: {type: string}, description: "The buildings that serve now, and would stop if this room were lost. It is null if the room is at a site that is out of reach."}
+        loss_stops_catalog: {type: boolean, nullable: true}
     Coordinator:
       type: object
       properties:

@@ -26,8 +26,9 @@ public record ClusterStatus(
      */
     public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart, List<Room> rooms) {}
 
-    /** A machine room, and what serves now and would stop if it were lost: these buildings, and perhaps the catalog. */
-    public record Room(Place place, List<String> coordinators, List<String> stops, boolean stopsCatalog) {}
+    /** A machine room, and what serves now and would stop if it were lost: these buildings, and perhaps the catalog. That is unknown for a room that is {@code outOfReach}. */
+    public record Room(
+            Place place, List<String> coordinators, List<String> stops, boolean stopsCatalog, boolean outOfReach) {}
 
     /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL and release are empty while it is down, but a node that is cut off gives the last URL that it knew. */
     public record Node(

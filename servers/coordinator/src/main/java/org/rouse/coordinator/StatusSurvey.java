@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.Places;
@@ -170,6 +172,10 @@ final class StatusSurvey {
                 .forEach(seat -> nodesByRoom
                         .computeIfAbsent(Places.of(seat), room -> new ArrayList<>())
                         .add(seat.getNode()));
+        Set<String> heard = directory.getCoordinatorsList().stream()
+                .filter(seat -> hosting.heartbeat(seat.getNode()) != null)
+                .map(seat -> Places.of(seat).site())
+                .collect(Collectors.toSet());
         List<ClusterStatus.Room> rooms = new ArrayList<>();
         nodesByRoom.forEach((room, nodes) -> {
             List<String> stops = redundancy.stoppedWithout(nodes);
@@ -177,7 +183,8 @@ final class StatusSurvey {
                     room,
                     nodes,
                     stops.stream().filter(buildings::containsKey).sorted().toList(),
-                    stops.contains(Directories.CATALOG)));
+                    stops.contains(Directories.CATALOG),
+                    !heard.contains(room.site())));
         });
         return rooms;
     }

@@ -56,6 +56,21 @@ class PlacesTest {
     }
 
     @Test
+    void whatARoomWouldStopIsUnknownWhileItsSiteIsOutOfReach() {
+        TestOperator operator = new TestOperator(
+                List.of("/a", "/b", "/c", "north/x", "north/x", "north/y"), Sites.kept(Sites.of(2, ""), "b2,north,"));
+        operator.cluster.linesDown.add("north");
+        operator.waitS(10);
+
+        assertThat(operator.cluster.status(1).margin().rooms())
+                .extracting(ClusterStatus.Room::outOfReach)
+                .containsExactly(false, false, false, true, true);
+        assertThat(operator.cluster.status(4).margin().rooms())
+                .extracting(ClusterStatus.Room::outOfReach)
+                .containsExactly(true, true, true, false, false);
+    }
+
+    @Test
     void roomsThatARunningClusterIsGivenSpreadItsReplicas() {
         TestOperator operator = new TestOperator(6, 3, 14);
         for (int node = 1; node <= 6; node++) {

@@ -15,8 +15,6 @@ import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.ReadBag;
-import org.rouse.messages.proto.Reason;
-import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
@@ -96,7 +94,7 @@ class PutAtAnotherSiteTest {
     }
 
     @Test
-    void aPutWhoseBagWasRemovedMeanwhileIsOnRecordAndHoldsUpNoOther() {
+    void aPutWhoseBagWasRemovedMeanwhileIsKeptAndHoldsUpNoOther() {
         cluster.linesDown.add("north");
         submit(4, "b3", "put b3/notes (0); put b1/spare (7)");
         submit(4, "b3", "put b3/notes (0); put b1/spare (8); put b1/notes (0)");
@@ -106,15 +104,14 @@ class PutAtAnotherSiteTest {
         operator.waitS(5);
 
         assertThat(arrived()).isEqualTo(numbers(0, 2));
-        assertThat(alarms(1, "b1")).contains("discarded b1/spare");
-        assertThat(part("k0")).isEqualTo(PartState.State.SUPERSEDED);
-        assertThat(cluster.await(
-                                cluster.send(1, "b1", ShardRequest.newBuilder().setRecall(Recall.getDefaultInstance())))
-                        .getDecisions()
-                        .getDecisionsList())
-                .filteredOn(decision -> decision.getReason() == Reason.SUPERSEDED)
-                .map(decision -> decision.getDetail().substring(0, 16))
-                .containsExactly("put b1/spare (8)", "put b1/spare (7)");
+        cutPower(1, 2, 3);
+        operator.waitS(5);
+        assertThat(numbersIn("b1", "b1/spare")).containsExactly(7L, 8L);
+        assertThat(alarms(1, "b1")).contains("kept b1");
+        assertThat(part("k0")).isEqualTo(PartState.State.APPLIED);
+
+        operator.apply(1, site("bag b1/other\n"));
+        assertThat(numbersIn("b1", "b1/spare")).containsExactly(7L, 8L);
     }
 
     @ParameterizedTest

@@ -132,7 +132,6 @@ final class ShardLeader {
         Watermarks watermarks = new Watermarks(tenure, cells);
         firings = new Firings(tenure, home, watermarks, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
-        parcels = new ParcelReceiver(tenure, home, firings::arrived);
         holdEndings = new HoldEndings(tenure, home);
         foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
         feeds = new Feeds(tenure, peers, firings);
@@ -147,6 +146,7 @@ final class ShardLeader {
         leases = new Leases(tenure, cells, mender);
         release = host.release();
         changeover = new Changeover(tenure, release, participant, this::followPlan);
+        parcels = new ParcelReceiver(tenure, home, firings::arrived, changeover);
         renameGuard = new RenameGuard(tenure, changeover);
         handovers = new Handovers(tenure, peers, cells);
         reads = new Reads(tenure);
@@ -367,7 +367,7 @@ final class ShardLeader {
             case INQUIRY -> home.inquiry(building, message.getInquiry());
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case SHIPMENT -> parcels.receive(building, message.getShipment());
-            case RECEIPT -> home.parcels().received(building, message.getReceipt(), message.getGivenUpList());
+            case RECEIPT -> home.parcels().received(building, message.getReceipt());
             case FOLLOW -> feeds.follow(building, message.getFollow());
             case FEED -> feeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());

@@ -77,13 +77,13 @@ public record Status(
         return buildings.stream().filter(building -> building.leader == null).count();
     }
 
-    /** A machine room, and what serves now and would stop if it were lost. */
+    /** A machine room, and what serves now and would stop if it were lost. That is null if its site is out of reach. */
     public record Room(
             @Nullable String site,
             String room,
             List<String> coordinators,
-            List<String> lossStops,
-            boolean lossStopsCatalog) {}
+            @Nullable List<String> lossStops,
+            @Nullable Boolean lossStopsCatalog) {}
 
     /** A coordinator, with how many shards it holds and leads. One in the data centres has no {@code site}. */
     public record Coordinator(

@@ -15,6 +15,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Interlock;
+import org.rouse.shard.home.ParcelReceiver;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -35,7 +36,7 @@ import org.rouse.shard.state.Succession;
  * vacating --a prepared branch's home does not answer--> open again --that branch has ended--> vacating
  * </pre>
  */
-public final class Changeover {
+public final class Changeover implements ParcelReceiver.RemovedBags {
     private static final long FIRST_PATIENCE_US = 1_000_000;
     /** How long a device that is leaving has to apply what has just been committed. */
     private static final long LAST_PARTS_US = 2_000_000;
@@ -83,7 +84,18 @@ public final class Changeover {
         tick();
     }
 
-    boolean isWaiting() {
+    @Override
+    public String bagForALatePut(String bag) {
+        String name = KeptBags.nameForALatePut(tenure.plan(), bag);
+        if (!tenure.plan().stores().contains(name)) {
+            tenure.log().record(Fact.newBuilder().setInstalled(KeptBags.withBagForALatePut(tenure, bag, name)));
+            onInstalled.run();
+        }
+        return name;
+    }
+
+    @Override
+    public boolean isWaiting() {
         return wanted != null;
     }
 

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Succession;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -67,8 +68,28 @@ public final class KeptBags {
                         + " keeps that until it is taken");
             }
         }
-        raise(tenure, "discarded", losses);
-        raise(tenure, "kept", kept);
+        raise(tenure, next.getVersion(), "discarded", losses);
+        raise(tenure, next.getVersion(), "kept", kept);
+        return plan.build();
+    }
+
+    /** A removed bag keeps its name, unless a device has taken that. */
+    static String nameForALatePut(Plan plan, String bag) {
+        return plan.devices().containsKey(bag)
+                ? plan.source().getBuilding() + "/kept-" + plan.source().getVersion() + "-late"
+                : bag;
+    }
+
+    /** Gives the plan in force with one more kept bag, and raises the alarm for it. */
+    static BuildingPlan withBagForALatePut(Tenure tenure, String bag, String name) {
+        BuildingPlan.Builder plan = tenure.plan().source().toBuilder();
+        plan.addBagsBuilder().setKept(true).setName(name);
+        raise(
+                tenure,
+                plan.getVersion(),
+                "kept",
+                List.of(bag + " is gone, but another site put into it before it knew that; the bag " + name
+                        + " keeps those tuples until they are taken"));
         return plan.build();
     }
 
@@ -81,7 +102,7 @@ public final class KeptBags {
         }
     }
 
-    private void raise(Tenure tenure, String kind, List<String> sentences) {
+    private static void raise(Tenure tenure, long version, String kind, List<String> sentences) {
         if (!sentences.isEmpty()) {
             String more = sentences.size() > 1 ? "; the same goes for " + (sentences.size() - 1) + " more bags" : "";
             tenure.log()
@@ -89,7 +110,7 @@ public final class KeptBags {
                             .setRaised(Alarm.newBuilder()
                                     .setKind(kind)
                                     .setSubject(tenure.building())
-                                    .setText("in version " + next.getVersion() + " " + sentences.get(0) + more)
+                                    .setText("in version " + version + " " + sentences.get(0) + more)
                                     .setSinceUs(tenure.loop().wallUs())));
         }
     }

@@ -7,23 +7,17 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Parcel;
-import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Receipt;
-import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Limits;
-import org.rouse.rules.RuleText;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
-import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Shipment;
 import org.rouse.shard.state.Ops;
@@ -33,14 +27,25 @@ public final class ParcelReceiver {
     private final Tenure tenure;
     private final Home home;
     private final ObjIntConsumer<Decision> onCascade;
+    private final RemovedBags removedBags;
 
     /** By sender, the shipment that is being carried out. */
     private final Map<String, Unpacking> unpacking = new HashMap<>();
 
+    /** The keeper of puts whose bags an edit has removed while they were on their way. */
+    public interface RemovedBags {
+        /** Whether a new plan is about to be logged. It knows nothing of a bag that is brought back now. */
+        boolean isWaiting();
+
+        /** The store bag that takes a put into this one, which is brought back if it has to be. */
+        String bagForALatePut(String bag);
+    }
+
     private record Unpacking(Shipment shipment, Iterator<Parcel> rest) {}
 
     /** {@code onCascade} is told of each commit that a firing has led to, with the length of that firing's row. */
-    public ParcelReceiver(Tenure tenure, Home home, ObjIntConsumer<Decision> onCascade) {
+    public ParcelReceiver(Tenure tenure, Home home, ObjIntConsumer<Decision> onCascade, RemovedBags removedBags) {
+        this.removedBags = removedBags;
         this.tenure = tenure;
         this.home = home;
         this.onCascade = onCascade;
@@ -68,21 +73,16 @@ public final class ParcelReceiver {
                     .setDecision(Decision.newBuilder().setFollows(parcel.getStage()))
                     .setReceipt(Receipt.newBuilder().setBuilding(sender).setNumber(parcel.getNumber()))
                     .build();
-            Map<Boolean, List<Op>> byHasBag = parcel.getOpsList().stream()
-                    .collect(Collectors.partitioningBy(
-                            op -> tenure.plan().stores().contains(op.getBag())));
-            List<Op> placed = requireNonNull(byHasBag.get(true));
-            Runnable giveUpTheRest = () -> requireNonNull(byHasBag.get(false)).forEach(op -> giveUp(op, cause));
-            if (requireNonNull(byHasBag.get(false)).stream().anyMatch(op -> mayYetCome(op.getBag(), sender))) {
-                break;
-            } else if (placed.isEmpty()) {
-                giveUpTheRest.run();
-            } else if (mayTake(parcel)) {
-                begin(parcel, placed, cause, giveUpTheRest);
-                return;
-            } else {
+            if (parcel.getOpsList().stream().anyMatch(op -> mayYetCome(op.getBag(), sender)) || !mayTake(parcel)) {
                 break;
             }
+            List<Op> ops = parcel.getOpsList().stream()
+                    .map(op -> op.toBuilder()
+                            .setBag(removedBags.bagForALatePut(op.getBag()))
+                            .build())
+                    .toList();
+            begin(parcel, ops, cause);
+            return;
         }
         finish(sender);
     }
@@ -91,7 +91,8 @@ public final class ParcelReceiver {
     private boolean mayYetCome(String bag, String sender) {
         long sendersVersion = requireNonNull(unpacking.get(sender)).shipment.getSiteVersion();
         SiteMap sites = home.meanings().sites();
-        return sites.version() < sendersVersion || sites.isStoreBag(bag);
+        return !tenure.plan().stores().contains(bag)
+                && (sites.version() < sendersVersion || sites.isStoreBag(bag) || removedBags.isWaiting());
     }
 
     /** A building whose bags are full leaves the parcels with their sender. */
@@ -102,7 +103,7 @@ public final class ParcelReceiver {
                                 .holds(Culprit.stagesOf(parcel.getStage().getTxn())));
     }
 
-    private void begin(Parcel parcel, List<Op> ops, Decided cause, Runnable onCommit) {
+    private void begin(Parcel parcel, List<Op> ops, Decided cause) {
         String sender = cause.getReceipt().getBuilding();
         Work.Owner owner = new Work.Owner() {
             @Override
@@ -116,7 +117,6 @@ public final class ParcelReceiver {
                     finish(sender);
                     return;
                 }
-                onCommit.run();
                 if (parcel.hasCascade()) {
                     onCascade.accept(decision, parcel.getCascade());
                 }
@@ -137,46 +137,11 @@ public final class ParcelReceiver {
                 null);
     }
 
-    /** An edit has removed the bag while the put was on its way. */
-    private void giveUp(Op op, Decided cause) {
-        long nowUs = tenure.loop().wallUs();
-        String text = RuleText.print(List.of(Ops.line(op))).strip() + " was superseded by a new version of the site";
-        Decided.Builder given = cause.toBuilder();
-        given.getDecisionBuilder()
-                .setTxn(home.nextId())
-                .setBegunUs(nowUs)
-                .setProposedUs(nowUs)
-                .setOutcome(Outcome.ABORTED)
-                .setReason(Reason.SUPERSEDED)
-                .setBag(op.getBag())
-                .setDetail(text);
-        tenure.log().record(Fact.newBuilder().setDecided(given));
-        tenure.log()
-                .record(
-                        Fact.newBuilder()
-                                .setRaised(
-                                        Alarm.newBuilder()
-                                                .setKind("discarded")
-                                                .setSubject(op.getBag())
-                                                .setSinceUs(nowUs)
-                                                .setText(
-                                                        "another site put a tuple here before it knew that the bag was removed; 'rouse history' has each such tuple")));
-    }
-
-    /** The receipt goes no further than the shipment, so that it can name all that was given up. */
     private void finish(String sender) {
         PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0);
         for (Parcel parcel : requireNonNull(unpacking.remove(sender)).shipment.getParcelsList()) {
             if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
                 receipt.setReceipt(parcel.getNumber());
-                TxnId txn = parcel.getStage().getTxn();
-                List<String> bags = tenure.state().unapplied().of(txn).getSupersededList();
-                if (!bags.isEmpty()) {
-                    receipt.addGivenUpBuilder()
-                            .setTxn(txn)
-                            .setBuilding(tenure.building())
-                            .addAllSuperseded(bags);
-                }
             }
         }
         tenure.log().afterCommit(() -> home.peers.send(sender, receipt));

@@ -14,7 +14,6 @@ import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
-import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.Parcels;
 
 /** Takes this shard's {@link Parcels} to their buildings, one shipment to each at a time, until it has their receipts. */
@@ -55,10 +54,9 @@ public final class ParcelSender {
                 .permits(tenure.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
     }
 
-    public void received(String building, long number, List<Settled> givenUp) {
+    public void received(String building, long number) {
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
         if (!tenure.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
-            givenUp.forEach(parts -> tenure.log().record(Fact.newBuilder().setSettled(parts)));
             tenure.log()
                     .record(Fact.newBuilder()
                             .setParcelsDelivered(

@@ -45,16 +45,23 @@ final class PlaceTables {
     private static String rooms(Status status) {
         Columns rows = new Columns("room", "coordinators", "its loss would stop");
         for (Status.Room room : status.rooms()) {
-            List<String> stops = new ArrayList<>(room.lossStopsCatalog() ? List.of("the catalog") : List.of());
-            stops.addAll(room.lossStops());
-            boolean isWithinReach = status.coordinators().stream()
-                    .anyMatch(node -> node.up() && name(node.site()).equals(name(room.site())));
             rows.add(
                     room.room() + (room.site() == null ? "" : " at " + room.site()),
                     some(room.coordinators()),
-                    !isWithinReach ? "UNKNOWN, out of reach" : stops.isEmpty() ? "nothing" : some(stops));
+                    stops(room));
         }
         return status.rooms().isEmpty() ? "" : rows + "\n\n";
+    }
+
+    private static String stops(Status.Room room) {
+        List<String> buildings = room.lossStops();
+        if (buildings == null) {
+            return "UNKNOWN, out of reach";
+        }
+        List<String> stops =
+                new ArrayList<>(Boolean.TRUE.equals(room.lossStopsCatalog()) ? List.of("the catalog") : List.of());
+        stops.addAll(buildings);
+        return stops.isEmpty() ? "nothing" : some(stops);
     }
 
     private static String name(@Nullable String site) {
