@@ -92,6 +92,7 @@ final class Ledger implements ShardState.Listener {
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);
             state.apply(fact, entry.getFormat(), this);
+            host.factApplied(state);
             if (fact.hasMending()) {
                 fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);
             }

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.ShardState;
 
 /** What a shard needs from the node that hosts it. It is called on the log's loop, and {@link #members} and {@link #heap} on the leader's too. */
 public interface ShardHost {
@@ -56,6 +57,9 @@ public interface ShardHost {
 
     /** This replica has applied an entry. Its {@code contents} are dear, and can be had only during the call. */
     default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
+
+    /** This replica has applied a fact, which is the smallest step that its state takes. The state must only be read. */
+    default void factApplied(ShardState committed) {}
 
     /** This replica has closed an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}

@@ -23,6 +23,7 @@ import org.rouse.shard.ShardHost;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.ShardState;
 
 /** A real shard as the only member of its group, with its log in memory and its cells on the bench. */
 final class BenchBuilding implements ShardHost, Transport, Replica {
@@ -37,6 +38,7 @@ final class BenchBuilding implements ShardHost, Transport, Replica {
     private final Map<String, Receiver> mailboxes = new HashMap<>();
     private final Heap heap = Heap.of(Runtime.getRuntime().maxMemory());
     private long index;
+    private ShardState committed = new ShardState();
 
     BenchBuilding(BuildingPlan plan, BenchSite site) {
         this.plan = plan;
@@ -117,6 +119,17 @@ final class BenchBuilding implements ShardHost, Transport, Replica {
     @Override
     public void decided(Decision decision) {
         site.decided(decision);
+    }
+
+    @Override
+    public void factApplied(ShardState state) {
+        committed = state;
+        site.onChange.run();
+    }
+
+    /** Reading it takes none of the test's time, so nothing can come and go meanwhile. */
+    ShardState committed() {
+        return committed;
     }
 
     @Override

@@ -40,10 +40,12 @@ final class BenchSite {
     final SkippingClock clock;
     final TestTimeline timeline;
 
-    /** Told of each decision, and whenever an output has moved. */
+    /** Told of each decision. */
     Consumer<Decision> onDecision = decision -> {};
 
-    Runnable onMove = () -> {};
+    /** Told after each step that a test could see: a logged fact, or the move of an output. */
+    Runnable onChange = () -> {};
+
     long moves;
     long commitsAndAlarms;
 
@@ -102,7 +104,12 @@ final class BenchSite {
     }
 
     List<Alarm> alarms() {
-        return alarms.values().stream().flatMap(List::stream).toList();
+        List<Alarm> open = new ArrayList<>();
+        for (BenchBuilding building : buildings.values()) {
+            open.addAll(building.committed().conditions().all());
+            open.addAll(building.committed().alarms().all());
+        }
+        return open;
     }
 
     /** Asks whether it is done at first and after each change, and gives the last answer. */
@@ -155,7 +162,7 @@ final class BenchSite {
         moves++;
         clock.noteNews();
         timeline.add("  " + device + " moves to " + output);
-        onMove.run();
+        onChange.run();
     }
 
     private boolean awaitsADeath() {

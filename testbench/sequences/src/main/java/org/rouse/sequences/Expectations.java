@@ -7,18 +7,11 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
-import org.rouse.messages.proto.ConditionData;
-import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
-import org.rouse.messages.proto.ReadBag;
-import org.rouse.messages.proto.ShardReply;
-import org.rouse.messages.proto.ShardRequest;
-import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Condition;
-import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /** Judges a test's {@code expect} lines, and lets their time pass. */
@@ -42,9 +35,6 @@ final class Expectations {
     /** What spoke against the line at the look that counts. */
     private @Nullable String objection;
 
-    /** What no commit may put just now. A rule may take a tuple again before any read could see it. */
-    private TestStep.@Nullable Contains forbidden;
-
     Expectations(BenchSite site) {
         this.site = site;
         site.onDecision = decision -> {
@@ -55,20 +45,7 @@ final class Expectations {
             if (decision.hasRule()) {
                 firings.merge(decision.getRule(), 1L, Long::sum);
             }
-            decision.getOpsList().forEach(this::objectIfForbidden);
         };
-    }
-
-    private void objectIfForbidden(Op op) {
-        if (forbidden != null
-                && op.getVerb() == Verb.PUT
-                && op.getStage() == 0
-                && forbidden.bags().contains(op.getBag())) {
-            Tuple tuple = Protos.tuple(op.getEntry().getTuple());
-            if (forbidden.pattern().fits(tuple)) {
-                objection = op.getBag() + " has " + tuple;
-            }
-        }
     }
 
     void forgetDecisions() {
@@ -108,31 +85,27 @@ final class Expectations {
             return;
         }
         site.settle();
-        site.runUntil(isTimed ? untilUs + GRACE_US : untilUs, () -> {
-            objection = objectionTo(expect);
-            return objection == null;
-        });
+        lookUntil(isTimed ? untilUs + GRACE_US : untilUs, expect, true);
     }
 
     private void watch(TestStep.Expect expect, long untilUs) {
         if (objectionTo(expect) != null) {
             site.settle();
         }
-        objection = null;
-        forbidden = expect.isDenied() && expect.claim() instanceof TestStep.Contains contains ? contains : null;
+        lookUntil(untilUs, expect, false);
+    }
+
+    /** Looks now and after every change, until the line is first met, or first unmet. That look's objection stands. */
+    private void lookUntil(long untilUs, TestStep.Expect expect, boolean met) {
+        objection = objectionTo(expect);
         Runnable look = () -> {
-            String found = objectionTo(expect);
-            objection = objection != null ? objection : found;
+            if ((objection == null) != met) {
+                objection = objectionTo(expect);
+            }
         };
-        if (expect.claim() instanceof TestStep.Stands) {
-            site.onMove = look;
-        }
-        site.runUntil(untilUs, () -> {
-            look.run();
-            return objection != null;
-        });
-        site.onMove = () -> {};
-        forbidden = null;
+        site.onChange = look;
+        site.runUntil(untilUs, () -> (objection == null) == met);
+        site.onChange = () -> {};
     }
 
     private @Nullable String objectionTo(TestStep.Expect expect) {
@@ -179,13 +152,11 @@ final class Expectations {
 
     private @Nullable String tuples(TestStep.Contains claim, boolean isDenied) {
         for (String bag : claim.bags()) {
-            List<Tuple> fitting = read(bag, Protos.data(claim.pattern()));
+            List<Tuple> fitting = read(bag, claim.pattern()::fits);
             if (fitting.isEmpty() != isDenied) {
-                List<ConditionData> related = Names.isHealth(bag)
-                        ? Protos.data(
-                                new Pattern(List.of(claim.pattern().conditions().get(0), Condition.ANY)))
-                        : List.of();
-                List<Tuple> shown = isDenied ? fitting : read(bag, related);
+                Condition device =
+                        Names.isHealth(bag) ? claim.pattern().conditions().get(0) : Condition.ANY;
+                List<Tuple> shown = isDenied ? fitting : read(bag, tuple -> device.accepts(tuple.get(0)));
                 return (Names.isHealth(bag) ? Names.HEALTH : bag)
                         + (shown.isEmpty()
                                 ? " is empty"
@@ -195,16 +166,11 @@ final class Expectations {
         return null;
     }
 
-    private List<Tuple> read(String bag, List<ConditionData> pattern) {
-        ReadBag.Builder read =
-                ReadBag.newBuilder().setBag(bag).addAllPattern(pattern).setLimit(MOST_SHOWN);
-        ShardReply reply = site.ask(
-                site.building(Names.building(bag)), ShardRequest.newBuilder().setRead(read));
-        if (!reply.hasContents()) {
-            throw new IllegalStateException(bag + " could not be read: " + reply);
-        }
-        return reply.getContents().getBags(0).getEntriesList().stream()
-                .map(entry -> Protos.tuple(entry.getTuple()))
+    private List<Tuple> read(String bag, Predicate<Tuple> fits) {
+        return site.building(Names.building(bag)).committed().shelves().entries(bag).stream()
+                .map(Entry::tuple)
+                .filter(fits)
+                .limit(MOST_SHOWN)
                 .toList();
     }
 

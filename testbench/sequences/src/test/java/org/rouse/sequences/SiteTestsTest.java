@@ -153,6 +153,23 @@ class SiteTestsTest {
     }
 
     @Test
+    void aTupleThatIsGoneOrThereForOneCommitIsSeenToBeSo() throws IOException {
+        write("rules/b.rules", """
+                bag a/turn holds ("mine")
+                rule lend; when for 1m; rd a/log (0); do; get a/turn ("mine"); put a/turn ("lent"); end
+                rule back; when; get a/turn ("lent"); do; put a/turn ("mine"); end
+                """);
+
+        assertThat(play("put a/log (0) | expect a/turn ('mine') for 5m").failure())
+                .contains("a/turn has (\"lent\")");
+        assertThat(play("put a/log (0) | expect a/turn ('lent') within 5m").failure())
+                .isNull();
+        assertThat(play("put a/log (0) | expect none a/turn ('mine') within 5m").failure())
+                .isNull();
+        assertThat(play("put a/log (0) | expect a/turn (_) for 5m").failure()).isNull();
+    }
+
+    @Test
     void aRuleThatAnInterlockRefusesDoesNotStandInForACommandThatCommits() throws IOException {
         write("rules/b.rules", """
                 never too-fast
