@@ -29,7 +29,7 @@ final class Administration {
         call.readBody(
                 mostBytes,
                 body -> call.await(
-                        CompletableFuture.completedFuture(body).thenComposeAsync(whole -> apply(whole, token)),
+                        CompletableFuture.completedFuture(body).thenComposeAsync(whole -> apply(call, whole, token)),
                         applied -> call.reply(200, json -> {
                             json.writeNumberField("version", applied.version());
                             json.writeBooleanField("changed", applied.changed());
@@ -79,7 +79,7 @@ final class Administration {
 
     void createToken(Call call, TokenGrant by) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("name", "role", "safety"));
+            RequestFields fields = call.order(body, List.of("name", "role", "safety"));
             TokenGrant token = new TokenGrant(
                     fields.text("name"), fields.choice("role", TokenGrant.Role.VIEWER), fields.truth("safety"));
             String secret = Credentials.newTokenSecret();
@@ -138,10 +138,10 @@ final class Administration {
                 done -> call.reply(200, json -> json.writeNumberField("replicas", replicas)));
     }
 
-    private CompletableFuture<InstalledSite> apply(Buffer body, TokenGrant token) {
-        RequestFields fields = RequestFields.ofBody(
-                body, List.of("files", "files_of", "why", "base", "abandon_holds", "disarm", "drop_tuples"));
-        String why = RequestFields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
+    private CompletableFuture<InstalledSite> apply(Call call, Buffer body, TokenGrant token) {
+        RequestFields fields =
+                call.order(body, List.of("files", "files_of", "base", "abandon_holds", "disarm", "drop_tuples"));
+        String why = call.why();
         long base = fields.number("base", 0, Long.MAX_VALUE);
         Consent consent =
                 new Consent(fields.truth("abandon_holds"), fields.names("disarm"), fields.names("drop_tuples"));

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ final class Call {
     private static final CharSequence TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
     private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
+    private static final CharSequence WHY = HttpHeaders.createOptimized("rouse-why");
     private static final int MOST_PARAMETERS = 32;
     /** The connection's own buffer has room for a body up to this size, unless its client has stopped reading. */
     private static final int UNCOUNTED_BYTES = 8 << 10;
@@ -41,6 +43,7 @@ final class Call {
     private RequestRoom.@Nullable Place place;
     private ResponseRoom.@Nullable Lease reserved;
     private BooleanSupplier awaited = () -> true;
+    private volatile String why = "";
     private boolean answered;
 
     Call(RoutingContext routing, Metrics metrics, ResponseRoom room) {
@@ -72,6 +75,33 @@ final class Call {
         } catch (IllegalArgumentException malformed) {
             throw Rejection.invalid("the query is not percent-encoded as it should be");
         }
+    }
+
+    /** The fields of a write's body, which may also have its reason. */
+    RequestFields order(Buffer body, List<String> known) {
+        return noteReason(RequestFields.ofBody(
+                body, Stream.concat(known.stream(), Stream.of("why")).toList()));
+    }
+
+    RequestFields noteReason(RequestFields fields) {
+        String given = fields.optionalText("why");
+        if (given != null && !given.isEmpty()) {
+            why = RequestFields.why(given);
+        }
+        return fields;
+    }
+
+    /** A header can carry the reason of any write, even of one that has no JSON body. */
+    void noteReasonInHeader() {
+        String header = request().getHeader(WHY);
+        if (header != null) {
+            why = RequestFields.why(Target.decoded(header, "the header Rouse-Why"));
+        }
+    }
+
+    /** Empty if no reason was given. Any thread may ask. */
+    String why() {
+        return why;
     }
 
     /** Nothing more is done for it once this is false. */

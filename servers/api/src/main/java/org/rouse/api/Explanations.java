@@ -55,7 +55,7 @@ final class Explanations {
 
     void disable(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("rule", "for_ms"));
+            RequestFields fields = call.order(body, List.of("rule", "for_ms"));
             Disable.Builder order = Disable.newBuilder()
                     .setRule(fields.text("rule"))
                     .setForMs(fields.number("for_ms", 0, LONGEST_DISABLED_MS))
@@ -113,7 +113,7 @@ final class Explanations {
 
     void acknowledge(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("building", "id"));
+            RequestFields fields = call.order(body, List.of("building", "id"));
             String id = fields.text("id");
             boolean isCondition = id.startsWith(AlarmIds.OF_A_CONDITION);
             long number = RequestFields.positive(
@@ -133,7 +133,7 @@ final class Explanations {
 
     void handBack(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("device", "old_gateway_is_off"));
+            RequestFields fields = call.order(body, List.of("device", "old_gateway_is_off"));
             String device = fields.text("device");
             ShardRequest request = ShardRequest.newBuilder()
                     .setHandBack(HandBack.newBuilder()

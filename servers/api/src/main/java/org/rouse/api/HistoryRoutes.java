@@ -111,14 +111,11 @@ final class HistoryRoutes {
                 (building, actions) -> actions.getActionsList().forEach(one -> all.add(new Placed(building, one))));
         all.sort(Comparator.comparingLong(placed -> placed.action.getAtUs()));
         Collections.reverse(all);
-        JsonWriter.objects(json, "actions", all.subList(0, Math.min(limit, all.size())), placed -> {
-            Views.time(json, "at", placed.action.getAtUs());
-            JsonWriter.textOrNull(json, "by", placed.action.getBy());
-            json.writeStringField("action", placed.action.getVerb());
-            JsonWriter.textOrNull(json, "building", placed.building);
-            json.writeStringField("subject", placed.action.getSubject());
-            JsonWriter.textOrNull(json, "detail", placed.action.getDetail());
-        });
+        JsonWriter.objects(
+                json,
+                "actions",
+                all.subList(0, Math.min(limit, all.size())),
+                placed -> Views.action(json, placed.building, placed.action));
         Views.time(
                 json,
                 "forgotten_until",

@@ -24,11 +24,9 @@ final class Mending {
 
     void pause(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("building", "why"));
-            answer(
-                    call,
-                    repairs.pause(
-                            List.of(fields.text("building")), token.name(), RequestFields.why(fields.text("why"))));
+            RequestFields fields = call.order(body, List.of("building"));
+            String why = call.why().isEmpty() ? fields.text("why") : call.why();
+            answer(call, repairs.pause(List.of(fields.text("building")), token.name(), why));
         });
     }
 
@@ -47,7 +45,7 @@ final class Mending {
 
     void resume(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("building", "epoch"));
+            RequestFields fields = call.order(body, List.of("building", "epoch"));
             int epoch = (int) fields.number("epoch", 0, Integer.MAX_VALUE);
             if (epoch == 0) {
                 throw Rejection.invalid("epoch is needed; a comparison gives it");
@@ -64,7 +62,7 @@ final class Mending {
 
     void replace(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = RequestFields.ofBody(body, List.of("device", "unit"));
+            RequestFields fields = call.order(body, List.of("device", "unit"));
             int unit = (int) fields.number("unit", 0, MOST_UNITS);
             if (unit < 2) {
                 throw Rejection.invalid("unit is needed: 2 for a device's first replacement, and so on");

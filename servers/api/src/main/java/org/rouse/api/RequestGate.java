@@ -41,7 +41,10 @@ final class RequestGate {
 
     /** The cluster for a request that has been admitted. Whatever acts on it checks the token again. */
     Coordinator clusterFor(Call call) {
-        return coordinator.actingFor(secret(call.request())).forAsLongAs(call.awaited());
+        return coordinator
+                .actingFor(secret(call.request()))
+                .forAsLongAs(call.awaited())
+                .because(call::why);
     }
 
     TokenGrant identify(HttpServerRequest request) {

@@ -204,6 +204,7 @@ final class Routes {
 
     private TokenGrant admit(Call call, TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare) {
         TokenGrant token = gate.admit(call.request(), role);
+        call.noteReasonInHeader();
         call.occupy(requests.enter(mayUseSpare.test(token)));
         return token;
     }

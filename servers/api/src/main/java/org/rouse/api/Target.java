@@ -2,6 +2,7 @@ package org.rouse.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;
@@ -34,6 +35,14 @@ final class Target {
             throw notEncoded();
         }
         return encoded.toString();
+    }
+
+    static String decoded(String raw, String what) {
+        try {
+            return URLDecoder.decode(encoded(raw).replace("+", "%2B"), UTF_8);
+        } catch (Rejection malformed) {
+            throw Rejection.invalid(what + " is not percent-encoded UTF-8; write a percent sign as %25");
+        }
     }
 
     /** For a path, which the router has decoded already. */

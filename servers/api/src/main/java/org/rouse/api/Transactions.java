@@ -24,7 +24,7 @@ import org.rouse.rules.RuleText;
 /** Transactions by key. Only a building's leader ever names an outcome; this passes it on. */
 final class Transactions {
     private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority");
-    private static final List<String> QUERY = List.of("key", "deadline_ms", "priority");
+    private static final List<String> QUERY = List.of("key", "deadline_ms", "priority", "why");
 
     private final Coordinator coordinator;
     private final Metrics metrics;
@@ -38,10 +38,10 @@ final class Transactions {
     void submit(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             if (call.request().query() == null) {
-                RequestFields fields = RequestFields.ofBody(body, BODY);
+                RequestFields fields = call.order(body, BODY);
                 submit(call, token, fields, fields.text("lines"));
             } else {
-                submit(call, token, call.query(QUERY), text(body));
+                submit(call, token, call.noteReason(call.query(QUERY)), text(body));
             }
         });
     }

@@ -9,6 +9,7 @@ import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.BagContents;
@@ -51,6 +52,9 @@ final class Views {
         if (!decision.getBy().isEmpty()) {
             json.writeStringField("by", decision.getBy());
         }
+        if (!decision.getWhy().isEmpty()) {
+            json.writeStringField("why", decision.getWhy());
+        }
         json.writeStringField("building", building);
         json.writeStringField("txn", decision.hasTxn() ? Protos.text(decision.getTxn()) : null);
         Reason reason = decision.getReason();
@@ -85,6 +89,16 @@ final class Views {
             }
             holdTerms(json, op);
         });
+    }
+
+    static void action(JsonGenerator json, String building, Action action) throws IOException {
+        time(json, "at", action.getAtUs());
+        JsonWriter.textOrNull(json, "by", action.getBy());
+        json.writeStringField("action", action.getVerb());
+        JsonWriter.textOrNull(json, "building", building);
+        json.writeStringField("subject", action.getSubject());
+        JsonWriter.textOrNull(json, "detail", action.getDetail());
+        JsonWriter.textOrNull(json, "why", action.getWhy());
     }
 
     private static void holdTerms(JsonGenerator json, Op op) throws IOException {

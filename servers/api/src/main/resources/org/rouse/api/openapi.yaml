@@ -5,6 +5,7 @@ info:
   description: >
     All-or-nothing transactions over store bags and wireless devices. Any coordinator answers for the whole cluster.
     Only a 200 names a transaction's outcome. After anything else, or a lost connection, send the same request again.
+    Every write may carry a reason of up to 1,000 characters, for the audit: as `why` in its JSON body, or percent-encoded in the header `Rouse-Why`.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
@@ -258,7 +259,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [rule], properties: {rule: {type: string}, for_ms: {type: integer, format: int64}}}
+            schema: {type: object, required: [rule], properties: {rule: {type: string}, for_ms: {type: integer, format: int64}, why: {type: string}}}
       responses:
         "200":
           description: The rules that it names.
@@ -272,7 +273,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}}}
+            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, why: {type: string}}}
       responses:
         "200":
           description: The shard has recorded it.
@@ -292,6 +293,7 @@ paths:
               properties:
                 device: {type: string}
                 old_gateway_is_off: {type: boolean, description: Vouches that the gateway which it was moved from no longer runs.}
+                why: {type: string}
       responses:
         "200":
           description: If it was overridden, its gateway has been sent the order, once. Its health shows whether the override ended.
@@ -353,7 +355,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [building, epoch], properties: {building: {type: string}, epoch: {type: integer}}}
+            schema: {type: object, required: [building, epoch], properties: {building: {type: string}, epoch: {type: integer}, why: {type: string}}}
       responses:
         "200":
           description: Those of the buildings that are paused.
@@ -377,7 +379,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [device, unit], properties: {device: {type: string}, unit: {type: integer, minimum: 2, maximum: 10000}}}
+            schema: {type: object, required: [device, unit], properties: {device: {type: string}, unit: {type: integer, minimum: 2, maximum: 10000}, why: {type: string}}}
       responses:
         "200":
           description: The unit that is the device now, from 1.
@@ -675,6 +677,7 @@ components:
         building: {type: string, nullable: true}
         subject: {type: string}
         detail: {type: string, nullable: true}
+        why: {type: string, nullable: true}
     Timelines:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -771,6 +774,7 @@ components:
         lines: {type: string, example: "get b01/census (\"count\", ?n)\nput b01/census (\"count\", ?n + 1)"}
         deadline_ms: {type: integer, minimum: 1, maximum: 25000, default: 5000}
         priority: {type: string, enum: [safety, manual, normal, comfort], default: normal}
+        why: {type: string, maxLength: 1000, description: "A reason, for the audit."}
     Answer:
       type: object
       required: [outcome, building, ops]
@@ -778,6 +782,7 @@ components:
         outcome: {type: string, enum: [committed, aborted, refused, unknown]}
         key: {type: string}
         by: {type: string, description: The name of the token that first sent the key.}
+        why: {type: string, description: The reason that came with the key.}
         rule: {type: string, description: A firing has this in place of a key.}
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         building: {type: string}

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
@@ -40,6 +41,7 @@ import org.rouse.site.SiteFiles;
 
 /** A cluster whose shards are played by the test: it takes each request from {@link #asked}, and answers it. */
 final class FakeCoordinator implements Coordinator {
+    volatile Supplier<String> reason = () -> "";
     final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
     final Map<String, TokenGrant> tokens = new ConcurrentHashMap<>(Map.of(
             "admin-secret", TokenGrant.FIRST,
@@ -213,6 +215,12 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public Coordinator forAsLongAs(BooleanSupplier stillAwaited) {
         awaited = stillAwaited;
+        return this;
+    }
+
+    @Override
+    public Coordinator because(Supplier<String> why) {
+        reason = why;
         return this;
     }
 

@@ -7,6 +7,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.Revocations;
@@ -32,6 +33,9 @@ public interface Coordinator {
 
     /** The same cluster, for a request that is passed to no leader once it is no longer awaited. Any thread may test that. */
     Coordinator forAsLongAs(BooleanSupplier awaited);
+
+    /** The same cluster, which records a reason with each write. The reason is asked for at the write, on any thread. */
+    Coordinator because(Supplier<String> why);
 
     /** Whether this node reaches too few of the others to know how things stand. */
     boolean isCutOff();

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
@@ -23,6 +24,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteSummary;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.Revocations;
@@ -52,8 +54,11 @@ public final class CoordinatorNode implements Coordinator {
     private final Executor background;
     private final Warrant warrant;
     private final BooleanSupplier awaited;
+    private final Supplier<String> reason;
 
-    private CoordinatorNode(Hosting hosting, Executor background, Warrant warrant, BooleanSupplier awaited) {
+    private CoordinatorNode(
+            Hosting hosting, Executor background, Warrant warrant, BooleanSupplier awaited, Supplier<String> reason) {
+        this.reason = reason;
         this.awaited = awaited;
         this.warrant = warrant;
         this.hosting = hosting;
@@ -66,8 +71,8 @@ public final class CoordinatorNode implements Coordinator {
         Hosting hosting = new Hosting(
                 Directories.founding(settings.founders(), settings.replicas(), first), settings, resources, listener);
         hosting.start();
-        CoordinatorNode node =
-                new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance(), () -> true);
+        CoordinatorNode node = new CoordinatorNode(
+                hosting, resources.background(), Warrant.getDefaultInstance(), () -> true, () -> "");
         hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
         hosting.loop().execute(() -> hosting.places()
                 .keepOnRecord(
@@ -93,12 +98,17 @@ public final class CoordinatorNode implements Coordinator {
         if (known == null) {
             throw new RevokedException();
         }
-        return new CoordinatorNode(hosting, background, known, awaited);
+        return new CoordinatorNode(hosting, background, known, awaited, reason);
     }
 
     @Override
     public CoordinatorNode forAsLongAs(BooleanSupplier stillAwaited) {
-        return new CoordinatorNode(hosting, background, warrant, stillAwaited);
+        return new CoordinatorNode(hosting, background, warrant, stillAwaited, reason);
+    }
+
+    @Override
+    public CoordinatorNode because(Supplier<String> why) {
+        return new CoordinatorNode(hosting, background, warrant, awaited, why);
     }
 
     @Override
@@ -174,7 +184,7 @@ public final class CoordinatorNode implements Coordinator {
             long deadlineUs = Integer.toUnsignedLong(request.getSubmit().getDeadlineMs()) * 1000;
             group.call(
                     Question.newBuilder()
-                            .setShard(request.toBuilder().setWarrant(warrant))
+                            .setShard(Reasons.given(request.toBuilder().setWarrant(warrant), reason.get()))
                             .build(),
                     deadlineUs + REQUEST_LIMIT_US,
                     result -> reply.accept(shardReply(result)));
@@ -455,7 +465,9 @@ public final class CoordinatorNode implements Coordinator {
                 return;
             }
             Question question = Question.newBuilder()
-                    .setCatalog(request.setId(hosting.randomId()).setWarrant(warrant))
+                    .setCatalog(request.setId(hosting.randomId())
+                            .setWarrant(warrant)
+                            .setWhy(reason.get()))
                     .build();
             catalog.call(
                     question,

@@ -8,10 +8,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.mending.Repairs;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
 
 class AuditTrailTest {
     /** Of about 200 KB each, so that the log is cut and a new disk starts from a snapshot. */
@@ -103,6 +106,27 @@ class AuditTrailTest {
                         "ann|apply|site version 1|a test",
                         "bo|create-token|door|operator, safety",
                         "cy|revoke-token|door|");
+    }
+
+    @Test
+    void aReasonIsKeptWithATransactionAnOrderAndAChangeToTheCatalog() {
+        CoordinatorNode node = cluster.node(2).because(() -> "work order 7");
+        CompletableFuture<ShardReply> reply = new CompletableFuture<>();
+        Submit.Builder submit =
+                Submit.newBuilder().setKey("k").setLines("put b1/notes (1)").setDeadlineMs(1_000);
+        node.request("b1", ShardRequest.newBuilder().setSubmit(submit).build(), reply::complete);
+        assertThat(cluster.await(reply).getAnswer().getDecision().getWhy()).isEqualTo("work order 7");
+
+        cluster.await(new Repairs(node).pause(List.of("b1"), "bo", "a drill"));
+        cluster.await(node.createToken(new TokenGrant("door", TokenGrant.Role.VIEWER, false), "its secret", "bo"));
+        Recall newest = Recall.newBuilder().setLimit(1).build();
+        assertThat(List.of(
+                        cluster.await(node.actions(newest)),
+                        cluster.await(cluster.send(
+                                        1, "b1", ShardRequest.newBuilder().setActions(newest)))
+                                .getActions()))
+                .extracting(actions -> actions.getActions(0).getWhy())
+                .containsOnly("work order 7");
     }
 
     private void decideMany() {

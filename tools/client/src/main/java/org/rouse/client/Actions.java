@@ -17,5 +17,6 @@ public record Actions(List<Action> actions, @Nullable String forgottenUntil, Lis
             String action,
             @Nullable String building,
             String subject,
-            @Nullable String detail) {}
+            @Nullable String detail,
+            @Nullable String why) {}
 }

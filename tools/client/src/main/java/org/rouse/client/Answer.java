@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param voteAgeMs of a commit: the age of its oldest sensor's vote, or zero if none voted
  * @param parts empty in a stream of outcomes
  * @param by of a key: the name of the token that first sent it
+ * @param why of a key: the reason that came with it
  */
 public record Answer(
         String outcome,
@@ -35,7 +36,8 @@ public record Answer(
         @Nullable String decided,
         List<Op> ops,
         List<Part> parts,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String by) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String by,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String why) {
 
     public boolean committed() {
         return outcome.equals("committed");

@@ -42,6 +42,13 @@ final class Failover {
         return new Failover(servers, other);
     }
 
+    Failover because(String why) {
+        Failover reasoned = new Failover(
+                servers.stream().map(server -> new Server(server, why)).toList(), patience);
+        reasoned.preferred.set(preferred.get());
+        return reasoned;
+    }
+
     /** Patience begins to run out only after {@code work}, the time that the request may take once a server has it. */
     <T> T run(Duration work, Attempt<T> attempt) {
         return run(work, attempt, true);

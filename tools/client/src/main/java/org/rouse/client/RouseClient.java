@@ -37,6 +37,7 @@ public final class RouseClient {
     private static final Duration CATALOG_TRY = Duration.ofSeconds(15);
     private static final Duration APPLY_TRY = Duration.ofSeconds(110);
     private static final long LEAST_DEADLINE_MS = 1_000;
+    private static final int WHY_CHARS = 1_000;
     private static final int MOST_ASYNC = 4_096;
     private static final Executor ASYNC =
             new ThreadPoolExecutor(0, MOST_ASYNC, 10, TimeUnit.SECONDS, new SynchronousQueue<>(), task -> {
@@ -67,6 +68,14 @@ public final class RouseClient {
     /** A client that keeps asking for this long, beyond a transaction's deadline. */
     public RouseClient withPatience(Duration patience) {
         return new RouseClient(failover.withPatience(patience));
+    }
+
+    /** A client whose every write is recorded with this reason. */
+    public RouseClient because(String why) {
+        if (why.length() > WHY_CHARS) {
+            throw new IllegalArgumentException("a reason may have at most " + WHY_CHARS + " characters");
+        }
+        return new RouseClient(failover.because(why));
     }
 
     /** Waits for the outcome. A commit's parts may still be pending. */

@@ -25,6 +25,7 @@ final class Server {
     private final URI address;
     private final String prefix;
     private final String authorization;
+    private final String why;
     private final @Nullable SSLSocketFactory tls;
 
     Server(URI address, String token, @Nullable Path authority) {
@@ -40,6 +41,16 @@ final class Server {
         prefix = address.getRawPath().replaceAll("/+$", "");
         authorization = "Bearer " + token;
         tls = secure && authority != null ? trusting(authority) : null;
+        why = "";
+    }
+
+    /** The same coordinator, which is sent this reason with each write. */
+    Server(Server other, String why) {
+        address = other.address;
+        prefix = other.prefix;
+        authorization = other.authorization;
+        tls = other.tls;
+        this.why = why;
     }
 
     HttpURLConnection open(String method, String path, Duration timeout) throws IOException {
@@ -55,6 +66,9 @@ final class Server {
         http.setReadTimeout((int) timeout.toMillis());
         http.setRequestProperty("Authorization", authorization);
         http.setRequestProperty("Accept", "*/*");
+        if (!why.isEmpty() && !method.equals("GET")) {
+            http.setRequestProperty("Rouse-Why", RouseClient.encode(why));
+        }
         return http;
     }
 

@@ -17,11 +17,18 @@ final class CatalogActions {
 
     static Action of(StoredSite site) {
         return ActionLog.action(
-                site.getAtUs(), site.getWho(), "apply", "site version " + site.getVersion(), site.getWhy());
+                        site.getAtUs(), site.getWho(), "apply", "site version " + site.getVersion(), site.getWhy())
+                .toBuilder()
+                .setWhy(site.getWhy())
+                .build();
+    }
+
+    static Action of(CatalogRequest request, long wallUs) {
+        return described(request, wallUs).toBuilder().setWhy(request.getWhy()).build();
     }
 
     /** The verb is the request's kind, and the subject is its value, so that no new kind can go unrecorded. */
-    static Action of(CatalogRequest request, long wallUs) {
+    private static Action described(CatalogRequest request, long wallUs) {
         FieldDescriptor kind = request.getDescriptorForType()
                 .findFieldByNumber(request.getKindCase().getNumber());
         String verb = kind.getName().replace('_', '-');

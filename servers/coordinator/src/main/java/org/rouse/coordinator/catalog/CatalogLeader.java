@@ -27,6 +27,7 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.messages.ActionLog;
+import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
@@ -345,7 +346,8 @@ final class CatalogLeader {
                 fact.setSite(change.site);
             }
             if (change.action != null) {
-                fact.setAction(change.action);
+                fact.setAction(
+                        Reasons.given(change.action, change.action.getWhy(), ClusterVersions.of(fact.getDirectory())));
             }
             fact.setFormat(ClusterVersions.of(fact.getDirectory()));
             host.release().requireWritable(fact.getFormat(), fact.build());

@@ -144,13 +144,14 @@ final class LoggedAlarms {
                     .build();
         }
         if (!alarm.hasAcknowledged()) {
-            Acknowledge.Builder order = request.toBuilder();
+            Acknowledge.Builder order = request.toBuilder().clearWhy();
             tenure.log()
                     .record(Fact.newBuilder()
                             .setAcknowledged(
                                     isLogged() ? order.setAtUs(tenure.loop().wallUs()) : order));
             tenure.recordAction(
                     request.getBy(),
+                    request.getWhy(),
                     "acknowledge",
                     alarm.getSubject(),
                     "alarm " + tenure.building() + ":" + AlarmIds.text(request)

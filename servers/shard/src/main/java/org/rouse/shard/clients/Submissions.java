@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
@@ -112,7 +113,10 @@ public final class Submissions {
             running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
             Culprit.Client client = new Culprit.Client(Decided.newBuilder()
                     .setLinesHash(linesHash)
-                    .setDecision(Decision.newBuilder().setKey(key).setBy(submit.getBy()))
+                    .setDecision(Decision.newBuilder()
+                            .setKey(key)
+                            .setBy(submit.getBy())
+                            .setWhy(Reasons.loggable(submit.getWhy(), tenure.clusterVersion())))
                     .build());
             if (!tenure.quarantine().isEmpty() && tenure.quarantine().holds(client.lines())) {
                 refuse(

@@ -230,6 +230,7 @@ public final class Firings {
             boolean enables = order.getForMs() == 0;
             tenure.recordAction(
                     order.getBy(),
+                    order.getWhy(),
                     enables ? "enable" : "disable",
                     order.getRule(),
                     enables ? "" : "for " + order.getForMs() / 1000 + " s");

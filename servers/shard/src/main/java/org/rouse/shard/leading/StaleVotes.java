@@ -53,7 +53,7 @@ public final class StaleVotes {
                     + " waited for the log, and committed on a sensor's vote that was up to " + stale.getAgeMs()
                     + " ms old; check that its action still suits the room";
             tenure.log().record(Fact.newBuilder().setStaleVote(stale));
-            tenure.recordAction("", WORD, subject, text);
+            tenure.recordAction("", "", WORD, subject, text);
             if (stale.getUrgency() == Urgency.SAFETY) {
                 tenure.log()
                         .record(Fact.newBuilder()

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
+import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
@@ -205,8 +206,10 @@ public final class Tenure {
     }
 
     /** Adds to the audit trail, in the same entry as the facts of this turn. */
-    public void recordAction(String by, String verb, String subject, String detail) {
-        log.record(Fact.newBuilder().setActed(ActionLog.action(loop.wallUs(), by, verb, subject, detail)));
+    public void recordAction(String by, String why, String verb, String subject, String detail) {
+        log.record(Fact.newBuilder()
+                .setActed(Reasons.given(
+                        ActionLog.action(loop.wallUs(), by, verb, subject, detail), why, clusterVersion())));
     }
 
     private boolean mayStart() {

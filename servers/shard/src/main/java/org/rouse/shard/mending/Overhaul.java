@@ -3,6 +3,7 @@ package org.rouse.shard.mending;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
+import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
@@ -95,7 +96,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     }
 
     public LogEntry entry(String building, int clusterVersion, long logTerm, long steadyUs, long wallUs) {
-        Mend.Builder logged = order.toBuilder();
+        Mend.Builder logged = order.toBuilder().clearWhy();
         if (order.hasPause()) {
             logged.getPauseBuilder()
                     .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
@@ -110,7 +111,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
         Fact.Builder next = resumesAtOnce
                 ? Fact.newBuilder()
                         .setMending(mending.clone().setOrder(Mend.newBuilder().setResume(true)))
-                : Fact.newBuilder().setActed(action(building, wallUs));
+                : Fact.newBuilder().setActed(Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion));
         return LogEntry.newBuilder()
                 .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)

@@ -42,7 +42,7 @@ public final class HandBacks {
             answer.setMistake(device.getName() + " is not wired; its override ends at its own switch");
         } else if (order.getOldGatewayIsOff()) {
             FormerGateways.forget(tenure, device, any -> true);
-            tenure.recordAction(order.getBy(), "hand-back", device.getName(), "its old gateway is off");
+            tenure.recordAction(order.getBy(), order.getWhy(), "hand-back", device.getName(), "its old gateway is off");
             request(order.toBuilder().clearOldGatewayIsOff().build(), reply);
             return;
         } else if (tenure.halted() != null) {
@@ -54,7 +54,7 @@ public final class HandBacks {
         } else if (objection != null) {
             answer.setMistake(objection);
         } else {
-            tenure.recordAction(order.getBy(), "hand-back", device.getName(), "");
+            tenure.recordAction(order.getBy(), order.getWhy(), "hand-back", device.getName(), "");
             tenure.log()
                     .afterBarrier(
                             () -> cells.send(device, ShardItem.newBuilder().setHandBack(true)));

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -48,6 +49,9 @@ final class Sending {
     private boolean waiting;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     /** The argument is parsed here, so that it cannot bring a second line with it. */
@@ -62,7 +66,7 @@ final class Sending {
     int send(Output output, String lines) throws IOException, InterruptedException {
         String used = key == null ? UUID.randomUUID().toString() : key;
         Transaction transaction = new Transaction(used, lines, Duration.ofMillis(deadlineMs), priority);
-        RouseClient client = cluster.client();
+        RouseClient client = why.client(cluster);
         Answer answer;
         try {
             answer = client.submit(transaction);

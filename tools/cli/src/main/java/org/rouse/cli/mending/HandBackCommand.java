@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
@@ -36,6 +37,9 @@ public final class HandBackCommand implements Callable<Integer> {
     private boolean oldGatewayIsOff;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -43,7 +47,7 @@ public final class HandBackCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        RouseClient client = cluster.client();
+        RouseClient client = why.client(cluster);
         boolean wasOverridden = client.handBack(device, oldGatewayIsOff);
         String health = wasOverridden ? settledHealth(client) : health(client);
         output.result(

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Maintenance;
@@ -24,6 +25,9 @@ public final class ReplaceCommand implements Callable<Integer> {
     private @Nullable Integer given;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -31,7 +35,7 @@ public final class ReplaceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Maintenance maintenance = cluster.client().maintenance();
+        Maintenance maintenance = why.client(cluster).maintenance();
         int unit = given != null ? given : maintenance.unit(device) + 1;
         maintenance.replace(device, unit);
         String hardwareId = "%016x".formatted(HardwareId.of(device, unit));

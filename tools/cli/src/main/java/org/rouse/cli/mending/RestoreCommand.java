@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Maintenance;
@@ -30,6 +31,9 @@ public final class RestoreCommand implements Callable<Integer> {
     private boolean yes;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -40,11 +44,11 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
             throw Exit.badInput(file + " is not a file that this user can read");
         }
-        if (!cluster.client().versions().isEmpty() && !yes) {
+        if (!why.client(cluster).versions().isEmpty() && !yes) {
             throw Exit.badInput("the cluster has a site. A restore replaces it and every bag, and stops all rules,"
                     + " safety rules too, until 'rouse resume'; add --yes to go ahead");
         }
-        Maintenance maintenance = cluster.client().maintenance();
+        Maintenance maintenance = why.client(cluster).maintenance();
         List<Paused> paused = maintenance.restore(file, lacks -> {
             if (!lacks.isEmpty()) {
                 output.progress(

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.Together;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Maintenance;
@@ -29,6 +30,9 @@ public final class ResumeCommand implements Callable<Integer> {
     private boolean yes;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -36,7 +40,7 @@ public final class ResumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Maintenance maintenance = cluster.client().maintenance();
+        Maintenance maintenance = why.client(cluster).maintenance();
         List<Paused> paused =
                 yes ? maintenance.compare(building, false) : Comparisons.await(maintenance, building, true, output);
         if (!yes && paused.stream().anyMatch(one -> !one.findings().isEmpty())) {

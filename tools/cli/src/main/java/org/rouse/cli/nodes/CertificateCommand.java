@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -32,15 +33,16 @@ public final class CertificateCommand {
     @Command(description = "Shut a node out at once, until it has a renewed certificate.")
     int revoke(
             @Parameters(paramLabel = "NODE", description = "A gateway's name, or one like coordinator-2.") String node,
+            @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
         if (Credentials.exist(cluster.credentials())) {
-            cluster.client()
+            why.client(cluster)
                     .revokeCertificate(
                             node, Credentials.open(cluster.credentials()).renewals(node));
         } else {
-            cluster.client().revokeCertificate(node);
+            why.client(cluster).revokeCertificate(node);
         }
         output.result(
                 Map.of("name", node),

@@ -3,6 +3,7 @@ package org.rouse.cli.nodes;
 import java.io.IOException;
 import java.util.Map;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import picocli.CommandLine.Command;
@@ -14,18 +15,23 @@ public final class MemberCommand {
     @Command(description = "Let a coordinator in. Replicas then move to it by themselves.")
     int add(
             @Parameters(paramLabel = "NAME", description = "Such as coordinator-4.") String name,
+            @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        cluster.client().addCoordinator(name);
+        why.client(cluster).addCoordinator(name);
         output.result(Map.of("name", name), () -> "Added " + name + "; 'rouse status' shows replicas move to it.");
         return Exit.FINE;
     }
 
     @Command(description = "Move a coordinator's replicas away.")
-    int remove(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster, @Mixin Output output)
+    int remove(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin WhyOption why,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
             throws IOException {
-        cluster.client().removeCoordinator(name);
+        why.client(cluster).removeCoordinator(name);
         output.result(
                 Map.of("name", name), () -> name + " is leaving; stop it once 'rouse status' no longer lists it.");
         return Exit.FINE;
@@ -34,10 +40,11 @@ public final class MemberCommand {
     @Command(description = "Give every shard this many replicas, while it goes on serving.")
     int replicas(
             @Parameters(paramLabel = "N", description = "5 or 3.") int replicas,
+            @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        cluster.client().setReplicas(replicas);
+        why.client(cluster).setReplicas(replicas);
         output.result(
                 Map.of("replicas", replicas),
                 () -> "Every shard is moving to " + replicas

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -29,10 +30,11 @@ public final class TokenCommand {
             // at that priority, and a client's were not measured. It is off because such a client can delay everyone
             // else. Turn it on for life-safety programs only.
             @Option(names = "--safety", description = "Let it use the priority safety.") boolean safety,
+            @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        Token token = cluster.client().createToken(name, role, safety);
+        Token token = why.client(cluster).createToken(name, role, safety);
         output.progress("Made " + token + ". Its secret is not shown again.");
         output.result(token, () -> Objects.requireNonNull(token.secret()));
         return Exit.FINE;
@@ -48,9 +50,13 @@ public final class TokenCommand {
     }
 
     @Command(description = "Make a token useless.")
-    int revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster, @Mixin Output output)
+    int revoke(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin WhyOption why,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
             throws IOException {
-        cluster.client().revokeToken(name);
+        why.client(cluster).revokeToken(name);
         output.result(Map.of("name", name), () -> "Revoked " + name + ".");
         return Exit.FINE;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.site.WrittenDurations;
@@ -28,6 +29,9 @@ public final class DisableCommand implements Callable<Integer> {
     private String time;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -36,7 +40,7 @@ public final class DisableCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Duration duration = WrittenDurations.ofOption(time);
-        List<String> rules = cluster.client().disable(rule, duration);
+        List<String> rules = why.client(cluster).disable(rule, duration);
         output.result(
                 Map.of("rules", rules),
                 () -> Output.count(rules.size(), "rule")

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -46,6 +47,9 @@ public final class AlarmsCommand implements Callable<Integer> {
     private @Nullable String url;
 
     @Mixin
+    private WhyOption why;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -53,7 +57,7 @@ public final class AlarmsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        RouseClient client = cluster.client();
+        RouseClient client = why.client(cluster);
         if (id != null) {
             int colon = id.lastIndexOf(':');
             if (colon < 0) {

@@ -37,11 +37,16 @@ sealed interface AuditEntry {
         return token == null ? "" : "  by " + token;
     }
 
+    private static String why(@Nullable String reason) {
+        return reason == null ? "" : "\n  why: " + reason;
+    }
+
     /** A transaction's or a firing's. */
     record OfDecision(Instant at, Answer answer) implements AuditEntry {
         @Override
         public String text() {
-            return answer.decided() + by(answer.by()) + "  " + Answers.cause(answer) + "  " + Answers.inFull(answer);
+            return answer.decided() + by(answer.by()) + "  " + Answers.cause(answer) + "  " + Answers.inFull(answer)
+                    + why(answer.why());
         }
 
         @Override
@@ -58,7 +63,8 @@ sealed interface AuditEntry {
                     answer.ops().stream().map(Answers::op).collect(Collectors.joining("; ")),
                     answer.by(),
                     null,
-                    null);
+                    null,
+                    answer.why());
         }
     }
 
@@ -67,7 +73,8 @@ sealed interface AuditEntry {
         @Override
         public String text() {
             return action.at() + by(action.by()) + "  " + action.action() + " " + action.subject()
-                    + (action.detail() == null ? "" : " (" + action.detail() + ")");
+                    + (action.detail() == null ? "" : " (" + action.detail() + ")")
+                    + why(Objects.equals(action.why(), action.detail()) ? null : action.why());
         }
 
         @Override
@@ -84,7 +91,8 @@ sealed interface AuditEntry {
                     null,
                     action.by(),
                     action.action(),
-                    action.subject());
+                    action.subject(),
+                    action.why());
         }
     }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The audit trail as CSV, in which a spreadsheet leaves what users wrote as text. */
 final class AuditTable {
     static final List<String> HEADINGS = List.of(
-            "decided", "txn", "rule", "key", "outcome", "reason", "bag", "detail", "ops", "by", "action", "subject");
+            "decided", "txn", "rule", "key", "outcome", "reason", "bag", "detail", "ops", "by", "action", "subject",
+            "why");
 
     /** Excel takes a file for UTF-8 only if it starts with this. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";

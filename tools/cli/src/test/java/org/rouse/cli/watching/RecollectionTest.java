@@ -69,6 +69,7 @@ class RecollectionTest {
                 at,
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 }
