@@ -15,7 +15,7 @@ import org.rouse.record.Recorder;
 /** A machine's line to the runner, from which it learns the run's stage and clock. It is used by one thread. */
 final class RunnerLink implements AutoCloseable {
     static final int FORMAT = 1;
-    static final int DATAGRAM_BYTES = 512;
+    private static final int DATAGRAM_BYTES = 65_507;
 
     private static final int FIRST_BEATS = 12;
     private static final int FIRST_BEATS_GAP_MS = 40;
