@@ -77,7 +77,9 @@ final class Roll implements AutoCloseable {
         if (beat.getFormat() == RunnerLink.FORMAT && names.contains(beat.getMachine())) {
             long nowUs = RunClock.wallUs(offsetUs);
             Cue.Builder answer = cue.toBuilder().setBeatSentUs(beat.getSentUs()).setNowUs(nowUs);
-if (beat.getReady()) { answer.clearSites().clearRooms(); }
+            if (beat.getReady()) {
+                answer.clearSites().clearRooms();
+            }
             port.send(from, answer.build().toByteArray());
             heard.put(beat.getMachine(), new Heard(beat, nowUs));
         }
