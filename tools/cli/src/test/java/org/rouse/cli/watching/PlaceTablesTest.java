@@ -14,7 +14,7 @@ class PlaceTablesTest {
                 new Status.Coordinator("far", "north", "cellar", false, false, 0, 0, true, null, null));
         List<Status.Room> rooms = List.of(
                 new Status.Room(null, "hall", List.of("near"), List.of(), false),
-                new Status.Room("north", "cellar", List.of("far"), List.of(), false));
+                new Status.Room("north", "cellar", List.of("far"), null, null));
 
         assertThat(PlaceTables.of(new Status("near", 1, 4, "near", 3, 0, nodes, rooms, List.of(), null)))
                 .containsPattern("near +nothing")
