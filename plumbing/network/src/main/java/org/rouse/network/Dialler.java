@@ -6,11 +6,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class Dialler {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 200;
-    /** A gateway with nothing to say dials again too, so that a coordinator which has returned can reach it. */
+    /** A gateway dials a coordinator that it uses even with nothing to say, so that one which has returned can reach it. */
     private static final long IDLE_PAUSE_MS = 4_000;
 
     private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** In a large cluster most pairs of coordinators have nothing to say, and keep no connection. */
+    /** In a large cluster most pairs of nodes have nothing to say, and keep no connection. */
     private static final long UNUSED_NS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Slow handshakes make a gateway try more coordinators, which would make them slower still. */
+    private static final int MOST_HANDSHAKES_OF_A_GATEWAY = 6;
+
+    private final AtomicInteger handshakes;
     private final Bootstrap bootstrap;
     private final EventLoopGroup thread;
     private final InetSocketAddress address;
@@ -38,11 +44,13 @@ final class Dialler {
     private volatile boolean refused;
     private volatile long usedNs;
     private @Nullable Channel channel;
+    private boolean wasOpen;
     private long pauseMs = FIRST_PAUSE_MS;
 
     Dialler(TlsTransport transport, Bootstrap bootstrap, RemoteNode peer, InetSocketAddress address) {
         this.bootstrap = bootstrap;
         this.address = address;
+        handshakes = transport.handshakes;
         thread = bootstrap.config().group();
         outbox = transport.outboxTo(Identity.Kind.COORDINATOR);
         ofACoordinator = transport.kind() == Identity.Kind.COORDINATOR;
@@ -97,6 +105,10 @@ final class Dialler {
         if (closed) {
             return;
         }
+        if (!ofACoordinator && handshakes.get() >= MOST_HANDSHAKES_OF_A_GATEWAY) {
+            pause(0);
+            return;
+        }
         long dialledNs = System.nanoTime();
         ChannelFuture connecting = bootstrap.connect(address);
         if (connecting.cause() != null && !connecting.channel().isRegistered()) {
@@ -108,9 +120,23 @@ final class Dialler {
                 done.cause() instanceof ConnectException && !(done.cause() instanceof ConnectTimeoutException));
         channel = connecting.channel();
         var unused = channel.closeFuture().addListener(ended -> pause(System.nanoTime() - dialledNs));
-        if (ofACoordinator) {
-            var unusedAsWell = connecting.addListener(done -> closeOnceUnused(connecting.channel()));
+        var unusedAsWell = connecting.addListener(done -> {
+            if (done.isSuccess()) {
+                connected(connecting.channel());
+            }
+        });
+    }
+
+    private void connected(Channel open) {
+        SslHandler tls = open.pipeline().get(SslHandler.class);
+        if (tls != null) {
+            handshakes.incrementAndGet();
+            var unused = tls.handshakeFuture().addListener(over -> {
+                handshakes.decrementAndGet();
+                wasOpen |= over.isSuccess();
+            });
         }
+        closeOnceUnused(open);
     }
 
     private void closeOnceUnused(Channel open) {
@@ -139,9 +165,9 @@ final class Dialler {
         busy.set(false);
         if ((ofACoordinator && isInUse()) || !outbox.isEmpty()) {
             wake();
-        } else if (ofACoordinator) {
+        } else if (ofACoordinator || !isInUse()) {
             refused = false;
-        } else if (!closed && !thread.isShuttingDown()) {
+        } else if (wasOpen && !closed && !thread.isShuttingDown()) {
             long spreadMs = ThreadLocalRandom.current().nextLong(IDLE_PAUSE_MS / 2, IDLE_PAUSE_MS);
             var unused = thread.schedule(this::wake, spreadMs, TimeUnit.MILLISECONDS);
         }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -42,6 +43,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private static final long GATEWAY_QUEUE_BYTES = 4L << 20;
     private static final int MOST_CONNECTIONS = 16_384;
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** How many dialled connections are shaking hands. */
+    final AtomicInteger handshakes = new AtomicInteger();
 
     private final Network network;
     private final NodeCredentials credentials;

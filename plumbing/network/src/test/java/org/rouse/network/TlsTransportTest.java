@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.KeyStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -102,6 +105,27 @@ class TlsTransportTest {
                         NodeCredentials.readCertificate(Credentials.gatewayFolder(cluster, GATEWAY))
                                 .getNotAfter()
                                 .toInstant());
+    }
+
+    @Test
+    void aGatewayBeginsNoMoreHandshakesWhileSixHangAndGoesOnWhenOneEnds() throws Exception {
+        try (ServerSocket mute = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Map<String, InetSocketAddress> addresses = new HashMap<>(Map.of(ONE, one.address()));
+            IntStream.rangeClosed(2, 7)
+                    .forEach(number ->
+                            addresses.put("coordinator-" + number, (InetSocketAddress) mute.getLocalSocketAddress()));
+            TlsTransport gateway =
+                    network.gateway(NodeCredentials.load(Credentials.gatewayFolder(cluster, GATEWAY)), addresses);
+            IntStream.rangeClosed(2, 7).forEach(number -> gateway.send("coordinator-" + number, "box", bytes(1)));
+            await(() -> gateway.handshakes.get() == 6);
+
+            gateway.send(ONE, "box", bytes(1));
+            await(() -> gateway.droppedMessages() == 1);
+            assertThat(atOne).isEmpty();
+
+            mute.accept().close();
+            sendUntilHeard(gateway, atOne);
+        }
     }
 
     private TlsTransport renewedGateway(boolean renews) throws IOException {

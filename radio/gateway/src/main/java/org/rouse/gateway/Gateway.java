@@ -112,7 +112,7 @@ public final class Gateway {
     private void receiveDirectory(String from, byte[] bytes) {
         try {
             if (directory.isCoordinator(from)) {
-                directory.receive(GatewayDirectory.parseFrom(bytes));
+                directory.receive(from, GatewayDirectory.parseFrom(bytes));
             } else {
                 droppedMessages++;
             }

@@ -3,6 +3,7 @@ package org.rouse.gateway.shards;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.platform.Loop;
@@ -11,6 +12,8 @@ import org.rouse.platform.Transport;
 /**
  * Keeps the newest list of this gateway's cells and their shards, by asking those shards' members in turn. While nobody answers it asks more
  * widely, since behind a line that is down only a few of all the coordinators can be reached.
+ *
+ * <p>Each coordinator that is asked costs both ends a handshake and a connection. So a gateway that has no shards yet stays with the one that answered.
  */
 public final class Directory {
     public static final String MAILBOX = "directory";
@@ -18,7 +21,7 @@ public final class Directory {
     private static final long FIRST_ASK_EVERY_US = 200_000;
     private static final long ASK_EVERY_US = 2_000_000;
     private static final int WIDENS_AFTER_ASKS = 5;
-    private static final int MOST_ASKED_AT_ONCE = 32;
+    private static final int MOST_DOUBLINGS = 5;
 
     private final Loop loop;
     private final Transport transport;
@@ -28,6 +31,7 @@ public final class Directory {
     private List<String> members = List.of();
     private int turn;
     private int unanswered;
+    private @Nullable String answerer;
 
     public Directory(
             Loop loop,
@@ -51,9 +55,12 @@ public final class Directory {
 
     /** Asks now, and from then on by itself. */
     public void keepAsking() {
-        boolean widens = unanswered++ >= WIDENS_AFTER_ASKS;
-        List<String> asked = widens || members.isEmpty() ? coordinators : members;
-        int count = widens && current.getVersion() == 0 ? Math.min(asked.size(), MOST_ASKED_AT_ONCE) : 1;
+        int widenings = unanswered++ / WIDENS_AFTER_ASKS;
+        List<String> asked =
+                widenings > 0 || answerer == null ? coordinators : members.isEmpty() ? List.of(answerer) : members;
+        int count = widenings > 0 && current.getVersion() == 0
+                ? Math.min(asked.size(), 1 << Math.min(widenings, MOST_DOUBLINGS))
+                : 1;
         AskDirectory ask = AskDirectory.newBuilder()
                 .setVersion(current.getVersion())
                 .setWantsAnswer(true)
@@ -69,7 +76,8 @@ public final class Directory {
                 this::keepAsking);
     }
 
-    public void receive(GatewayDirectory directory) {
+    public void receive(String from, GatewayDirectory directory) {
+        answerer = from;
         unanswered = 0;
         if (directory.getVersion() <= current.getVersion()) {
             return;
