@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.DirectoryDifference;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.HubNews;
@@ -62,6 +63,7 @@ public final class NodeHeartbeats {
     private final LeadingFitness fitness;
     private final HeartbeatHub hub;
     private final Hearsay hearsay = new Hearsay();
+    private final DirectoryDifferences differences = new DirectoryDifferences();
     private final Map<String, Long> visitsEndUs = new TreeMap<>();
     private @Nullable Directory followed;
     private Set<String> partners = Set.of();
@@ -72,6 +74,8 @@ public final class NodeHeartbeats {
     private long mayAnnounceUs = Long.MIN_VALUE;
     private boolean beatQueued;
     private boolean diskHung;
+    private boolean needsAWholeDirectory;
+    private Directory heldWhenFetching = Directory.getDefaultInstance();
     private String fetchingFrom = "";
     private long complainAtUs = Long.MIN_VALUE;
     private volatile long listenedUs = Long.MAX_VALUE;
@@ -334,6 +338,7 @@ public final class NodeHeartbeats {
     private void follow(Directory directory) {
         if (followed == null || followed.getVersion() != directory.getVersion()) {
             followed = directory;
+            differences.follow(directory);
             partners = Partners.of(directory, self);
             buildingsHash = hashOfBuildings(directory);
             transport.measureOnly(partners);
@@ -456,12 +461,25 @@ public final class NodeHeartbeats {
             heardNews(from, gossip.getNews());
         } else if (gossip.hasSendDirectory() && transport.isMember(from) && gossip.getChecksCluster()) {
             // A release before 0.3.0 would store the directory of any cluster, and pass for its member ever after.
-            post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
+            Directory directory = node.directory();
+            follow(directory);
+            DirectoryDifference difference = differences.since(gossip.getHeldVersion());
+            Gossip.Builder answer = Gossip.newBuilder();
+            post.send(
+                    from,
+                    (difference == null ? answer.setDirectory(directory) : answer.setDifference(difference)).build());
         } else if (gossip.hasForce() && heartbeat(from) != null) {
             node.force(gossip.getForce());
-        } else if (gossip.hasDirectory() && (from.equals(fetchingFrom) || heartbeat(from) != null)) {
+        } else if ((gossip.hasDirectory() || gossip.hasDifference())
+                && (from.equals(fetchingFrom) || heartbeat(from) != null)) {
             mayFetchUs = Long.MIN_VALUE;
-            node.offered(gossip.getDirectory());
+            Directory offer = gossip.hasDirectory()
+                    ? gossip.getDirectory()
+                    : DirectoryDifferences.apply(heldWhenFetching, gossip.getDifference());
+            needsAWholeDirectory = offer == null;
+            if (offer != null) {
+                node.offered(offer);
+            }
         }
     }
 
@@ -489,11 +507,13 @@ public final class NodeHeartbeats {
                 && loop.nowUs() >= mayFetchUs
                 && (own.getVersion() > 0 || census().isWorthJoining(beat))) {
             fetchingFrom = from;
+            heldWhenFetching = own;
             mayFetchUs = loop.nowUs() + BEAT_US;
             post.send(
                     from,
                     Gossip.newBuilder()
                             .setSendDirectory(true)
+                            .setHeldVersion(needsAWholeDirectory ? 0 : own.getVersion())
                             .setChecksCluster(true)
                             .build());
         }

@@ -13,8 +13,11 @@ public final class Hashes {
     private Hashes() {}
 
     public static long of(String text) {
-        return ByteBuffer.wrap(DIGEST.get().digest(text.getBytes(StandardCharsets.UTF_8)))
-                .getLong();
+        return of(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static long of(byte[] bytes) {
+        return ByteBuffer.wrap(DIGEST.get().digest(bytes)).getLong();
     }
 
     private static MessageDigest sha256() {
