@@ -49,3 +49,12 @@ Seed 9512267 has a part that showed `pending` for 6.5 s on a shallow cell withou
 `rouse generate health-system-failover --cells 16 --sites 4 --seed 7` had one more among 7,630 commits: 6.5 s, at one hop. The device acted at 73.0 s, and its building went back to
 a restarted coordinator at 76.1 s, just before the lone acknowledgement was due. The part showed `applied` with the device's next frame. The check allows for a failover, but the record
 does not show a hand-over. It was not traced further.
+
+**What the later failures shared.** An acknowledgement is said once, late in its 5 s, and whatever then had to fetch it did not know that time was short.
+
+| where | what was lost | now |
+|---|---|---|
+| Power returns to a cell of 100 rooms | The device forgot that it owed one, and its polls waited as those of a dead device. | A boot's frames say which numbers are over, and a cell that is heard again has its silent devices tried at once. None of 8 runs is late; with the first change alone, 3 of 4 were. |
+| A leader hands over | It had the acknowledgement and had not logged it. The gateway then waited a whole time for another. | The gateway remembers it. The cause is by reading, and only `ShardItemsTest` tries it. |
+| No wake-up receiver | A poll could go only in a window. | The device repeats it until it is noted. |
+| A swamped cell | Polls stood back for `safety` work, and called a badge reader a dozen times for a vote that it never gives. | An overdue poll keeps its place, and is pressed. On far links at the peak, about one firing in 15,000 still shows late, by under a second. |

@@ -1,4 +1,4 @@
-# Meetings are booked in no ration (open)
+# Meetings were booked in no ration
 
 **Found by.** A tester of the core, in simulation.
 
@@ -9,7 +9,10 @@ In ten minutes it spent 276,285 µC, where the table allows 129,600 in an hour. 
 
 **What was mended.** Meetings for a firing that [is bound to fail](bug-waiting-rule-drains-deaf-device.md) no longer take place.
 
-**Why the rest is left.** Nothing shows that a match will end too soon. Booking such meetings would pace the rule after about nine of them, at one try in seven minutes, and a match that did last would wait that long, even at `safety`.
+**What was passed over.** Nothing shows that a match will end too soon. Booking such meetings would pace the rule after about nine of them, at one try in seven minutes, and a match that did last would wait that long, even at `safety`.
 That was judged worse, and not tried. Calling a meeting off needs a new word to the gateway, and would save only those that have yet to take place.
 
-**Test.** `VainMeetingsTest.soDoesARuleWhoseMatchKeepsEndingBeforeTheMeeting` is the expected failure.
+**Fix.** The meeting is made cheap, and the rule is not paced. The gateway adds up how long a device has been attentive since its last vote. Past 75 s it asks for a slot every 5 s in place of 250 ms (`AttendPace`).
+A match that does last waits up to 5 s longer, once. At 4 s an hour of such matches still cost 0.28 of a day. Listening in the windows alone was passed over: with a period of 20 s a round would outlast its deadline.
+
+**Test.** `VainMeetingsTest.aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed`.

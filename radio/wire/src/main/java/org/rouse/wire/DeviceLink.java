@@ -42,6 +42,9 @@ public final class DeviceLink {
 
     private record Opened(List<Downlink> items, boolean proven) {}
 
+    /** A bare outcome that does not fit is most likely a spare copy, so it is not counted as forged. */
+    private static final Opened FOR_OTHERS = new Opened(List.of(), false);
+
     public DeviceLink(long hardwareId, DeviceKeys keys) {
         this.hardwareId = hardwareId;
         this.own = new FrameCipher(keys.device());
@@ -111,10 +114,20 @@ public final class DeviceLink {
      * @param address the device's own, or zero while it is blank
      */
     public Optional<Received> open(Frame frame, int address) {
-        Opened opened = open(frame, address, Nonces.VERSION);
+        return open(frame, address, null);
+    }
+
+    /** For a device that may hold a lock. {@code lowestLock} is what a {@link BareOutcome} would be for. */
+    public Optional<Received> open(Frame frame, int address, BareOutcome.@Nullable Subject lowestLock) {
+        Opened opened = open(frame, address, lowestLock, Nonces.VERSION);
         if (opened == null) {
             return drops.dropped(
-                    open(frame, address, GatewayLink.PREVIOUS_VERSION) == null ? Cause.FORGED : Cause.OTHER_VERSION);
+                    open(frame, address, null, GatewayLink.PREVIOUS_VERSION) == null
+                            ? Cause.FORGED
+                            : Cause.OTHER_VERSION);
+        }
+        if (opened.equals(FOR_OTHERS)) {
+            return drops.dropped(Cause.MISREAD);
         }
         return opened.proven ? takeProven(frame, opened.items) : takeUnproven(frame, opened.items);
     }
@@ -150,7 +163,7 @@ public final class DeviceLink {
         return Optional.of(new Received((int) frame.source(), frame.counter(), forAll, false));
     }
 
-    private @Nullable Opened open(Frame frame, int address, int version) {
+    private @Nullable Opened open(Frame frame, int address, BareOutcome.@Nullable Subject lowestLock, int version) {
         if (frame.source() <= 0 || frame.source() > Integer.MAX_VALUE) {
             return null;
         }
@@ -162,13 +175,23 @@ public final class DeviceLink {
             return null;
         }
         byte[] nonce = Nonces.addressee(version, frame.source(), frame.counter());
-        int tag = own.tag(nonce, content.encoded().toArray());
-        boolean proven = address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag);
-        return proven
-                        || content.hasTag(
-                                Downlink.EVERYONE,
-                                cell.tag(nonce, content.encoded().toArray()))
-                ? new Opened(content.items(), proven)
-                : null;
+        List<Integer> named = TaggedItems.addresses(content.items());
+        if (address == 0 ? !named.isEmpty() : named.contains(address)) {
+            int tag = own.tag(nonce, content.encoded().toArray());
+            if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag)) {
+                return new Opened(content.items(), true);
+            }
+        } else if (lowestLock != null) {
+            BareOutcome outcome = content.bareWith(bare -> own.tag(nonce, bare.encodedInFull(lowestLock)));
+            if (outcome != null) {
+                return new Opened(outcome.inFull(lowestLock), true);
+            }
+        }
+        if (named.contains(Downlink.EVERYONE)
+                && content.hasTag(
+                        Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))) {
+            return new Opened(content.items(), false);
+        }
+        return version == Nonces.VERSION && !content.bare().isEmpty() && !named.contains(address) ? FOR_OTHERS : null;
     }
 }

@@ -139,6 +139,12 @@ public sealed interface Downlink {
     /** The gateway has the device's votes, and their outcomes are far off: sleep until called. */
     record Rest(int device) implements Downlink {}
 
+    /** The gateway has the device's votes, and no outcome can come for this long: sleep until then. */
+    record Nap(int device, int ms) implements Downlink {}
+
+    /** The gateway has heard the acknowledgements up to this number, so a device that hears no calls need not repeat them. */
+    record Noted(int device, long number) implements Downlink {}
+
     /** Answers to this frame wait this many steps, so that the devices that it asks speak in turn. */
     record Turn(int device, int steps) implements Downlink {
         public static final int STEP_US = 3_000;

@@ -39,6 +39,8 @@ final class DownlinkKind {
     static final int REJOIN = 0x3b;
     static final int FRAGMENT = 0x3c;
     static final int RELEASE_CONFIRMED = 0x3d;
+    static final int NOTED = 0x3e;
+    static final int NAP = 0x3f;
 
     private DownlinkKind() {}
 }

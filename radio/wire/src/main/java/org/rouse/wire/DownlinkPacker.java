@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import static java.util.Objects.requireNonNull;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
 import static org.rouse.wire.DownlinkKind.BRIEFING;
@@ -11,7 +12,9 @@ import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
 import static org.rouse.wire.DownlinkKind.LOGGED;
+import static org.rouse.wire.DownlinkKind.NAP;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
+import static org.rouse.wire.DownlinkKind.NOTED;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
@@ -30,7 +33,10 @@ import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 
 /** Fills the payload of one gateway frame. {@link DownlinkParser} reads it. */
@@ -40,11 +46,15 @@ public final class DownlinkPacker {
     private final ByteWriter out = new ByteWriter();
     private final List<Downlink> items = new ArrayList<>();
 
-    private int tagBytes;
+    private final Map<BareOutcome, List<Bare>> bare = new LinkedHashMap<>();
+    private int sizeBytes;
     private int device = -1;
     private long number = -1;
     private Hints hints = Hints.PLAIN;
     private List<Op> ops = List.of();
+
+    /** An outcome that goes bare, and the items that say it if its device is told more. */
+    record Bare(BareOutcome outcome, BareOutcome.Subject subject, List<Downlink> otherwise) {}
 
     /** For a frame that any radio can carry. */
     public DownlinkPacker() {
@@ -63,19 +73,47 @@ public final class DownlinkPacker {
 
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
     public boolean add(Downlink item) {
+        return addAll(List.of(item));
+    }
+
+    /** Adds an outcome that goes bare as long as the frame has nothing else for its device, and otherwise as these items. */
+    public boolean add(BareOutcome outcome, BareOutcome.Subject subject, List<Downlink> otherwise) {
+        if (version != GatewayLink.VERSION
+                || bareFor(subject.device()) != null
+                || TaggedItems.addresses(items).contains(subject.device())) {
+            return addAll(otherwise);
+        }
+        List<Bare> run = bare.computeIfAbsent(outcome, first -> new ArrayList<>());
+        run.add(new Bare(outcome, subject, otherwise));
+        if (fits()) {
+            return true;
+        }
+        run.remove(run.size() - 1);
+        return false;
+    }
+
+    /** Adds all of one device's items, or none. */
+    private boolean addAll(List<Downlink> more) {
+        int itemsBefore = items.size();
         int sizeBefore = out.size();
         int deviceBefore = device;
         long numberBefore = number;
         Hints hintsBefore = hints;
         List<Op> opsBefore = ops;
-        write(item);
-        items.add(item);
-        int tagBytesNow = TaggedItems.tagBytes(items);
-        if (out.size() + tagBytesNow <= capacityBytes) {
-            tagBytes = tagBytesNow;
+        Bare earlier = bareFor(more.get(0).device());
+        if (earlier != null) {
+            runOf(earlier).remove(earlier);
+            items.addAll(earlier.otherwise);
+        }
+        items.addAll(more);
+        items.subList(itemsBefore, items.size()).forEach(this::write);
+        if (fits()) {
             return true;
         }
-        items.remove(items.size() - 1);
+        if (earlier != null) {
+            runOf(earlier).add(earlier);
+        }
+        items.subList(itemsBefore, items.size()).clear();
         out.truncate(sizeBefore);
         device = deviceBefore;
         number = numberBefore;
@@ -85,12 +123,12 @@ public final class DownlinkPacker {
     }
 
     public boolean isEmpty() {
-        return items.isEmpty();
+        return sizeBytes == 0;
     }
 
     /** With its devices' own tags. */
     public int sizeBytes() {
-        return out.size() + tagBytes;
+        return sizeBytes;
     }
 
     public int version() {
@@ -103,6 +141,42 @@ public final class DownlinkPacker {
 
     byte[] payload() {
         return out.toArray();
+    }
+
+    /** Equal ones are next to each other. */
+    List<Bare> bare() {
+        List<Bare> all = new ArrayList<>();
+        bare.values().forEach(all::addAll);
+        return all;
+    }
+
+    private List<Bare> runOf(Bare one) {
+        return requireNonNull(bare.get(one.outcome));
+    }
+
+    private @Nullable Bare bareFor(int address) {
+        for (List<Bare> run : bare.values()) {
+            for (Bare one : run) {
+                if (one.subject.device() == address) {
+                    return one;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Notes the new size if it does. */
+    private boolean fits() {
+        int itemBytes = out.size();
+        int tags = TaggedItems.addresses(items).size();
+        for (Map.Entry<BareOutcome, List<Bare>> run : bare.entrySet()) {
+            run.getKey().writeRuns(out, run.getValue().size());
+            tags += run.getValue().size();
+        }
+        int bytes = out.size() + TaggedItems.bytesOfTags(tags);
+        out.truncate(itemBytes);
+        sizeBytes = bytes <= capacityBytes ? bytes : sizeBytes;
+        return bytes <= capacityBytes;
     }
 
     private void write(Downlink item) {
@@ -118,6 +192,10 @@ public final class DownlinkPacker {
             numbered(FLOOR, item, floor.floor());
         } else if (item instanceof Downlink.Logged logged) {
             head(LOGGED, item).varint(logged.incarnation()).varint(logged.sample());
+        } else if (item instanceof Downlink.Noted noted) {
+            numbered(NOTED, item, noted.number());
+        } else if (item instanceof Downlink.Nap nap) {
+            head(NAP, item).varint(nap.ms());
         } else if (item instanceof Downlink.Rest) {
             head(REST, item);
         } else if (item instanceof Downlink.Turn turn) {

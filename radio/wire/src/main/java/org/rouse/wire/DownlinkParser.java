@@ -14,7 +14,9 @@ import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
 import static org.rouse.wire.DownlinkKind.LOGGED;
+import static org.rouse.wire.DownlinkKind.NAP;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
+import static org.rouse.wire.DownlinkKind.NOTED;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
@@ -97,6 +99,8 @@ final class DownlinkParser {
             case RELEASE, RELEASE_CONFIRMED -> new Downlink.Release(device, number(), code == RELEASE_CONFIRMED);
             case FLOOR -> new Downlink.Floor(device, number());
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
+            case NOTED -> new Downlink.Noted(device, number());
+            case NAP -> new Downlink.Nap(device, in.natural());
             case REST -> new Downlink.Rest(device);
             case ATTEND, ATTEND_FOR_SAFETY ->
                 new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), code == ATTEND_FOR_SAFETY);

@@ -12,7 +12,7 @@ public final class Drops {
         FORGED,
         /** It is authentic, but of another version of the protocol. */
         OTHER_VERSION,
-        /** It looks like a short frame, and fails its tag for what the gateway takes it to stand for. */
+        /** It looks like a short frame or has bare outcomes, and fails its tags for what the receiver takes it to stand for. */
         MISREAD,
         /** It was seen before, is too far behind, or is from an earlier epoch. */
         REPLAYED,

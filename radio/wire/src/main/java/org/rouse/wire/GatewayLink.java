@@ -2,6 +2,7 @@ package org.rouse.wire;
 
 import static org.rouse.wire.FrameCipher.NOTHING;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,13 +88,19 @@ public final class GatewayLink {
         this.epoch = epoch;
         counter++;
         byte[] payload = items.payload();
-        List<Integer> tags = TaggedItems.addresses(items.items()).stream()
-                .map(address -> address == Downlink.EVERYONE
-                        ? downlink
-                        : senders.computeIfAbsent(hardwareIds.applyAsLong(address), this::newSender).cipher)
-                .map(cipher -> cipher.tag(Nonces.addressee(items.version(), epoch, counter), payload))
-                .toList();
-        return new TaggedItems(items.items(), new Bytes(payload), tags).seal(downlink, items.version(), epoch, counter);
+        byte[] nonce = Nonces.addressee(items.version(), epoch, counter);
+        List<Integer> tags = new ArrayList<>();
+        for (int address : TaggedItems.addresses(items.items())) {
+            tags.add(cipherOf(address, hardwareIds).tag(nonce, payload));
+        }
+        List<BareOutcome> bare = new ArrayList<>();
+        for (DownlinkPacker.Bare one : items.bare()) {
+            bare.add(one.outcome());
+            tags.add(cipherOf(one.subject().device(), hardwareIds)
+                    .tag(nonce, one.outcome().encodedInFull(one.subject())));
+        }
+        return new TaggedItems(bare, items.items(), new Bytes(payload), tags)
+                .seal(downlink, items.version(), epoch, counter);
     }
 
     /** Nothing if the frame is forged, repeated, misread or malformed. A forged frame's sender is not remembered. */
@@ -121,6 +128,12 @@ public final class GatewayLink {
 
     public Drops drops() {
         return drops;
+    }
+
+    private FrameCipher cipherOf(int address, IntToLongFunction hardwareIds) {
+        return address == Downlink.EVERYONE
+                ? downlink
+                : senders.computeIfAbsent(hardwareIds.applyAsLong(address), this::newSender).cipher;
     }
 
     private Sender newSender(long hardwareId) {

@@ -35,7 +35,7 @@ class LinkTest {
         }
     }
 
-    /** A device has to read a frame's items to find its tag. */
+    /** A device has to read a frame's items to find its tag. Some noise reads as bare outcomes for others. */
     @Test
     void noiseIsOnlyCounted() {
         SplittableRandom random = new SplittableRandom(1);
@@ -44,7 +44,8 @@ class LinkTest {
             random.nextBytes(noise);
             device.open(new Frame(1, frames, random.nextInt(), noise), 3);
         }
-        assertThat(device.drops().count(Cause.FORGED)).isEqualTo(200_000);
+        assertThat(device.drops().count(Cause.FORGED) + device.drops().count(Cause.MISREAD))
+                .isEqualTo(200_000);
     }
 
     @Test

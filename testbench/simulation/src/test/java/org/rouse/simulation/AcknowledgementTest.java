@@ -25,6 +25,13 @@ class AcknowledgementTest {
     }
 
     @Test
+    void partsWhoseAcknowledgementsAPowerCutTookShowAppliedSoonAfterItsEnd() {
+        Scenario scenario = new RoughRecipe(RoughWorkload.POWER_BACK, 1, 100, 120, 0, 2).generate();
+
+        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).violations()).isEmpty();
+    }
+
+    @Test
     void soDoThoseSixHopsOutWhereFramesCollide() {
         Settings.Radio colliding =
                 new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);

@@ -4,7 +4,7 @@ import static org.rouse.device.Uptime.MS;
 
 /** How long a device's own frames have lately waited for the channel, which is all that it can see of the cell's load. */
 final class ChannelWaits {
-    /** A frame that waited this long shows a channel that only the gateway should hand out. */
+    /** A frame that waited this long shows a rush, and thrice as long a channel that only the gateway should hand out. */
     private static final long CONGESTED_US = 30 * MS;
 
     /** An answer meets about this many times the queue that the device's own frame met, for each hop. */
@@ -28,13 +28,13 @@ final class ChannelWaits {
 
     /** True if this wait shows that a rush is over. The rush is then forgotten. */
     boolean endsRush(long us) {
-        boolean ends = isCongested() && us < CONGESTED_US / 3;
+        boolean ends = queuedUs > CONGESTED_US && us < CONGESTED_US / 3;
         queuedUs = ends ? us : queuedUs;
         return ends;
     }
 
     boolean isCongested() {
-        return queuedUs > CONGESTED_US;
+        return queuedUs > 3 * CONGESTED_US;
     }
 
     boolean isJammed() {

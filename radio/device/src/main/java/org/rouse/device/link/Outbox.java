@@ -31,7 +31,8 @@ final class Outbox {
     /** An acknowledgement above a gap in the numbers rides on this many frames. */
     private static final int ACK_RIDES = 4;
 
-    private static final int DEEP_HOPS = 4;
+    /** A room's lone acknowledgements are spread over this long. */
+    private static final long ROOM_ACKS_US = 360 * MS;
 
     private static final long ACK_SOON_US = 120 * MS;
     private static final long LONGEST_EXTRA_GAP_US = 30 * MS;
@@ -71,6 +72,8 @@ final class Outbox {
         this.transmitter = transmitter;
         this.briefing = briefing;
         count = memory.link().reservedCount();
+ // The power may have failed before the last parts were acknowledged.
+ tellsOver = memory.isOver(memory.floor());
     }
 
     /** What is said from now until the turn ends waits this long, and not at all if that is zero. */
@@ -122,8 +125,14 @@ final class Outbox {
         }
         long mostUs = ack == Downlink.Ack.SOON ? ACK_SOON_US : briefing.brief().ackMs() * MS;
         // Those that ask for nothing are of a crowd, whose acknowledgements need longer to pass.
-        long spreadUs = Math.max(1, briefing.brief().asks() == 0 ? mostUs * 3 / 5 : mostUs / 4);
+        long spreadUs = Math.max(1, briefing.brief().asks() == 0 ? mostUs * 3 / 5 : Math.min(mostUs / 4, ROOM_ACKS_US));
         acksDueUs = Math.min(acksDueUs, board.uptimeUs() + mostUs - Math.floorMod(board.random(), spreadUs));
+    }
+
+    void repeatAck(long number) {
+        acks.put(number, ACK_RIDES);
+        acknowledges = true;
+        speak(1);
     }
 
     /** The log has the acknowledgements below a floor. */
@@ -212,10 +221,10 @@ final class Outbox {
         });
     }
 
-    /** Over a deep path a second copy costs far less than the polls that it saves. A crowd's would fill the channel. */
+    /** Over relays a second copy costs far less than the polls that it saves. A crowd's would fill the channel. */
     private int loneAckCopies() {
         Brief brief = briefing.brief();
-        return Math.max(brief.voteCopies(), brief.hops() >= DEEP_HOPS && brief.asks() > 0 ? 2 : 1);
+        return Math.max(brief.voteCopies(), briefing.isBriefed() && brief.hops() > 1 && brief.asks() > 0 ? 2 : 1);
     }
 
     /** A copy that follows a long wait would only lengthen the queue, and the outcome may yet make it needless. */

@@ -44,6 +44,12 @@ final class Patience {
     /** A gateway that cannot read a short frame, being new, is sent the long one from this try on. */
     private static final int SHORT_TRIES = 3;
 
+    /** Calls for a lost vote stop once it is heard, so this many are more likely for the outcome. */
+    private static final int CALLS_OF_AN_OUTCOME = 3;
+
+    /** Over so many hops, more copies would take the channel from everybody else. */
+    private static final int DEEP_HOPS = 4;
+
     private static final long QUIET_LOCKED_US = 1_500 * MS;
     private static final long QUIET_REPORTING_US = 3 * SECOND;
     private static final long HURRIES_EVERY_US = 20 * SECOND;
@@ -87,6 +93,7 @@ final class Patience {
     private long oldestLockUs;
 
     private long restsAfterUs;
+    private int callsSinceVote;
     private long spokeUs = Long.MIN_VALUE / 2;
     private long calledUs = Long.MIN_VALUE / 2;
 
@@ -141,6 +148,7 @@ final class Patience {
     void voted(Hints hints) {
         enter(state == State.REPORTING ? State.REPORTING : State.WAITING);
         restsAfterUs = hints.restsAfterMs() * MS;
+        callsSinceVote = 0;
         meetUs = 0;
     }
 
@@ -173,6 +181,14 @@ final class Patience {
         }
     }
 
+    /** The gateway has its votes, and must wait this long for another device's. */
+    void nap(long us) {
+        if (hasLocks() && !hasSamples() && memory.locks().stream().noneMatch(Lock::withdrawn)) {
+            meetUs = board.uptimeUs() + Math.min(us, QUIET_LOCKED_US) - Board.WAKING_US;
+            awaitOutcome();
+        }
+    }
+
     /** The backlog has shrunk. */
     void logged() {
         if (hasSamples() && !(state == State.QUIET && savesOnReports())) {
@@ -200,13 +216,15 @@ final class Patience {
             }
             return true;
         }
+        callsSinceVote++;
         if (!hasLocks() || outbox.isBusy()) {
             return hasLocks();
         }
         if (brief().repeatsAtCalls()
                 && !memory.hasOffer()
                 && restsAfterUs == 0
-                && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() / 2) {
+                && (brief().asks() > 0 || nowUs - spokeUs < brief().listenMs() * MS)
+                && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() * 4 / 3) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);
             sayAll(brief().voteCopies());
@@ -339,6 +357,12 @@ final class Patience {
         if (insists) {
             return Math.max(2, brief().reportCopies());
         }
+        if (state == State.REPORTING
+                && memory.hasOffer()
+                && brief().hops()
+                        < DEEP_HOPS) { // Only a poor path loses report after report, and the match may not last.
+            return Math.min(brief().hops(), Math.min((tries + 1) / 2, Brief.MOST_COPIES - 1));
+        }
         return pressesForOutcome() ? brief().reportCopies() : 1;
     }
 
@@ -366,7 +390,8 @@ final class Patience {
             listenUntilUs = Math.max(listenUntilUs, ownListeningUntilUs);
             retryUs = nowUs + Math.max(listensUs, jittered(quietUs()));
         } else if (state == State.REPORTING || memory.locks().stream().anyMatch(Lock::withdrawn)) {
-            long waitUs = brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs();
+            long waitUs =
+                    brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs() * 5 / 4;
             retryUs = nowUs + (tries < 2 ? waitUs : jittered(waitUs + MS * tries * tries));
             listenUntilUs = retryUs + Board.WAKING_US;
         } else if (outbox.hasCopiesLeft()) {
@@ -392,8 +417,8 @@ final class Patience {
         long nowUs = board.uptimeUs();
         listenFromUs = Math.max(listenFromUs, meetUs);
         boolean affords = account.mayListen();
-        listenUntilUs =
-                Math.max(nowUs, meetUs) + (affords ? brief().listenMs() : Brief.NONE.receiptMs()) * MS + queuesUs();
+        int listenMs = callsSinceVote >= CALLS_OF_AN_OUTCOME ? brief().calledMs() : brief().listenMs();
+        listenUntilUs = Math.max(nowUs, meetUs) + (affords ? listenMs : Brief.NONE.receiptMs()) * MS + queuesUs();
         retryUs = listenUntilUs;
         if (!affords || (brief().asks() == 0 && isCallable())) {
             state = State.QUIET;

@@ -11,9 +11,11 @@ import org.rouse.device.commit.Voter;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Change;
+import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
 import org.rouse.device.sensing.Sampler;
+import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
@@ -48,7 +50,7 @@ public final class RadioLink {
     private final Attention attention;
     private final IdleCalls idleCalls;
     private final Readiness readiness;
-    private final DeafAcks deafAcks;
+    private final RepeatedAcks repeatedAcks;
     private final Spokesman spokesman;
     private final Fragments fragments = new Fragments();
 
@@ -83,8 +85,8 @@ public final class RadioLink {
         attention = new Attention(board, account);
         idleCalls = new IdleCalls(board, account);
         readiness = new Readiness(board, memory);
-        deafAcks = new DeafAcks(board, account, outbox);
-        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, deafAcks, starts);
+        repeatedAcks = new RepeatedAcks(board, account, outbox, briefing);
+        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, repeatedAcks, starts);
     }
 
     public Drops drops() {
@@ -109,7 +111,12 @@ public final class RadioLink {
     }
 
     public void received(Frame frame) {
-        link.open(frame, memory.address()).ifPresent(this::take);
+        Lock lowest =
+                memory.locks().isEmpty() ? null : memory.locks().iterator().next();
+        BareOutcome.Subject subject = lowest == null
+                ? null
+                : new BareOutcome.Subject(memory.address(), memory.incarnation(), lowest.number(), lowest.sample());
+        link.open(frame, memory.address(), subject).ifPresent(this::take);
     }
 
     public void wakeCall() {
@@ -161,7 +168,7 @@ public final class RadioLink {
         if (!memory.isBlank() && outbox.isOutOfCounts()) {
             forget();
         }
-        deafAcks.tick();
+        repeatedAcks.tick();
         // What the gateway asked for is on the account; what the device repeats by itself is its own business.
         dropPiecesWithoutRoom();
         answering = (answering && outbox.isBusy()) || (outbox.isDue() && account.mayAnswer());
@@ -183,12 +190,12 @@ public final class RadioLink {
 
     /** Sets the receivers for the time until the next turn, and gives the uptime by which it needs one. */
     public long rest() {
-        long nextUs = Math.min(deafAcks.nextUs(), Math.min(attention.nextUs(), idleCalls.nextUs()));
+        long nextUs = Math.min(repeatedAcks.nextUs(), Math.min(attention.nextUs(), idleCalls.nextUs()));
         long ownUs = joiner != null ? joiner.nextUs() : Math.min(patience.nextUs(), outbox.nextUs());
         if (joiner == null && patience.hasBusiness() && ownUs == Long.MAX_VALUE && !transmitter.isSending()) {
             throw new IllegalStateException("a device with a lock or an unlogged sample has no timer");
         }
-        boolean asked = attention.listens() || patience.listensForOutcome();
+        boolean asked = attention.listens() || patience.listensForOutcome() || repeatedAcks.listens();
         boolean listens = asked
                 || transmitter.isSending()
                 || (joiner != null ? joiner.listens() : patience.listens())
@@ -272,6 +279,10 @@ public final class RadioLink {
             takeLogged(logged.sample());
         } else if (item instanceof Downlink.Turn turn) {
             outbox.waitForTurn((long) turn.steps() * Downlink.Turn.STEP_US);
+        } else if (item instanceof Downlink.Noted noted) {
+            repeatedAcks.forgetBelow(noted.number() + 1);
+        } else if (item instanceof Downlink.Nap nap) {
+            patience.nap(nap.ms() * MS);
         } else if (item instanceof Downlink.Rest) {
             patience.rest();
         } else if (item instanceof Downlink.Attend attend) {
@@ -378,7 +389,7 @@ public final class RadioLink {
         briefing.forget();
         briefing.confirmGateway();
         outbox.reset();
-        deafAcks.reset();
+        repeatedAcks.reset();
         patience.reset();
         attention.served();
         sampler.start();
@@ -389,7 +400,7 @@ public final class RadioLink {
         journal.write(Change.Joined.BLANK);
         board.setWakeGroups(List.of());
         outbox.reset();
-        deafAcks.reset();
+        repeatedAcks.reset();
         patience.reset();
         joiner = new Joiner(board, transmitter, link);
     }

@@ -31,7 +31,7 @@ final class Spokesman {
     private final Attention attention;
     private final Account account;
     private final Readiness readiness;
-    private final DeafAcks deafAcks;
+    private final RepeatedAcks repeatedAcks;
     private final StageStarts starts;
 
     /** When the commits that have yet to be applied want their acknowledgements. */
@@ -47,7 +47,7 @@ final class Spokesman {
             Attention attention,
             Account account,
             Readiness readiness,
-            DeafAcks deafAcks,
+            RepeatedAcks repeatedAcks,
             StageStarts starts) {
         this.starts = starts;
         this.memory = memory;
@@ -57,7 +57,7 @@ final class Spokesman {
         this.attention = attention;
         this.account = account;
         this.readiness = readiness;
-        this.deafAcks = deafAcks;
+        this.repeatedAcks = repeatedAcks;
     }
 
     void prepare(Downlink.Prepare prepare) {
@@ -146,7 +146,7 @@ final class Spokesman {
 
     void raiseFloor(long floor) {
         outbox.forgetAcksBelow(floor);
-        deafAcks.forgetBelow(floor);
+        repeatedAcks.forgetBelow(floor);
         voter.raiseFloor(floor);
         passOnNotices();
     }
@@ -166,7 +166,7 @@ final class Spokesman {
         for (Notice notice : voter.takeNotices()) {
             if (notice instanceof Notice.Applied applied) {
                 outbox.acknowledge(applied.number(), acks.getOrDefault(applied.number(), Downlink.Ack.NOW));
-                deafAcks.applied(applied.number());
+                repeatedAcks.applied(applied.number());
             } else {
                 patience.speakUp();
             }

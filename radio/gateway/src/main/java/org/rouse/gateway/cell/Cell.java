@@ -34,6 +34,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private static final int MOST_OVERHEARD = 4_096;
     private static final long OVERHEARD_LASTS_US = 500_000;
     private static final int TOLD_WITHIN_PERCENT = 3;
+    private static final long SHORTEST_JAM_US = 10_000_000;
 
     private final String name;
     private final Loop loop;
@@ -63,6 +64,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private int firstEpoch;
     private int highestEpoch;
     private long strangers;
+    private long heardUs;
 
     public Cell(
             String name,
@@ -78,6 +80,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.link = new GatewayLink(secret, boot >>> 1);
         this.air = new Air(loop, radio, link);
         this.policy = policies.apply(air);
+        heardUs = loop.nowUs();
         radio.listen(this);
     }
 
@@ -251,6 +254,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     private void take(Peer peer, GatewayLink.Received received, int hops) {
         long nowUs = loop.nowUs();
+        endJam(nowUs);
         int incarnation = received.incarnation();
         peer.spoken.heard = link.versionOf(peer.hardwareId());
         peer.path().heard(hops, received.count());
@@ -268,6 +272,18 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             UplinkItems.take(peer, received, nowUs);
         }
         policy.changed(peer);
+    }
+
+    /** While nobody was heard, the fault may have been the gateway's own. */
+    private void endJam(long nowUs) {
+        if (nowUs - heardUs > SHORTEST_JAM_US) {
+            for (Peer other : byAddress.values()) {
+                if (other.silence().resumesAfter(nowUs - heardUs, nowUs)) {
+                    policy.changed(other);
+                }
+            }
+        }
+        heardUs = nowUs;
     }
 
     private void tellWhatIsLearnt(Peer peer) {

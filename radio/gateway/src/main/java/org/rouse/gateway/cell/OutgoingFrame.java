@@ -1,11 +1,12 @@
 package org.rouse.gateway.cell;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.rouse.messages.proto.Start;
+import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
-import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
 
 /**
@@ -49,10 +50,7 @@ public final class OutgoingFrame {
     }
 
     public boolean add(Peer peer, Downlink item) {
-        if (isEmpty() && peer.radioVersion() != packer.version()) {
-            packer = new DownlinkPacker(limitBytes, peer.radioVersion());
-        }
-        if (!canReach(peer) || !packer.add(item)) {
+        if (!admits(peer) || !packer.add(item)) {
             return false;
         }
         peer.numbers.packed(item);
@@ -72,20 +70,49 @@ public final class OutgoingFrame {
     }
 
     public boolean addOutcome(Peer peer, Part part, Downlink.Ack ack) {
-        Start start = peer.radioVersion() == GatewayLink.VERSION ? part.start : null;
+        Start start = peer.hasCurrentFirmware() ? part.start : null;
         return add(peer, part.outcome(ack, start == null ? null : peer.ageOf(start, nowUs)));
     }
 
     /** False also if the outcome has no short form. {@code logged} adds that the device's samples are logged. */
     public boolean addShortOutcome(Peer peer, Part part, boolean logged) {
         boolean commits = part.stage() == Part.Stage.COMMITTING;
-        if (!part.mayBeShortened()
-                || !peer.numbers.mayShorten(part.number(), commits, peer.floor)
-                || !add(peer, part.shortOutcome(logged ? peer.samples.logged() : 0))) {
-            return false;
+        boolean shortens = part.mayBeShortened() && peer.numbers.mayShorten(part.number(), commits, peer.floor);
+        Downlink.ShortOutcome outcome = part.shortOutcome(logged ? peer.samples.logged() : 0);
+        boolean added;
+        if (mayGoBare(peer, part, logged)) {
+            Downlink whole = part.outcome(Downlink.Ack.LAZY, null);
+            added = admits(peer)
+                    && packer.add(
+                            new BareOutcome(commits, outcome.value(), logged),
+                            new BareOutcome.Subject(
+                                    peer.address(), peer.incarnation, part.number(), peer.samples.logged()),
+                            shortens ? List.of(outcome) : logged ? List.of(whole, peer.logged()) : List.of(whole));
+        } else {
+            added = shortens && add(peer, outcome);
         }
-        peer.numbers.shortened(part.number());
-        return true;
+        if (added) {
+            peer.numbers.shortened(part.number());
+            reach(peer);
+        }
+        return added;
+    }
+
+    /** The device will try a bare outcome on its lowest lock, and on the sample that it offered with that. */
+    private static boolean mayGoBare(Peer peer, Part part, boolean logged) {
+        for (Part lower : peer.parts.headMap(part.number()).values()) {
+            if (!lower.isOutcome()) {
+                return false;
+            }
+        }
+        return peer.hasCurrentFirmware() && part.mayGoBare() && (!logged || part.isOfferOf(peer.samples.logged()));
+    }
+
+    private boolean admits(Peer peer) {
+        if (isEmpty() && peer.radioVersion() != packer.version()) {
+            packer = new DownlinkPacker(limitBytes, peer.radioVersion());
+        }
+        return canReach(peer);
     }
 
     long hardwareIdAt(int address) {

@@ -66,6 +66,7 @@ public final class Part {
     private int piecesPacked;
     private Lock lock = Lock.POSSIBLE;
     private boolean ofCrowd;
+    private boolean mayMove = true;
     private boolean wasTentative;
 
     /** Whether the device has shown that it has the part's ops. */
@@ -176,9 +177,7 @@ public final class Part {
 
     /** Whether it is a commit for which an actuator may be waiting. */
     public boolean moves() {
-        return stage == Stage.COMMITTING
-                && !wasOffered()
-                && (ops.isEmpty() || ops.stream().anyMatch(op -> op.writes() && !(op instanceof Op.GetEvent)));
+        return stage == Stage.COMMITTING && !wasOffered() && mayMove;
     }
 
     /** Whether a device that answers a wake call could make its prepare needless. */
@@ -212,6 +211,14 @@ public final class Part {
 
     boolean mayBeLocked() {
         return lock != Lock.NONE;
+    }
+
+    boolean mayGoBare() {
+        return lock.compareTo(Lock.HEARD) >= 0 && start == null;
+    }
+
+    boolean isOfferOf(long sample) {
+        return unasked != null && wasOffered() && unasked.sample() == sample;
     }
 
     boolean mayBeShortened() {
@@ -260,6 +267,7 @@ public final class Part {
         // A number that the log never had may come again for another part.
         ops = newOps;
         pieces = List.of();
+        mayMove = ops.isEmpty() || ops.stream().anyMatch(op -> op.writes() && !(op instanceof Op.GetEvent));
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
             return true;
         }
@@ -287,7 +295,7 @@ public final class Part {
                 : new Downlink.Release(device, number, ack == Downlink.Ack.NOW);
     }
 
-    Downlink shortOutcome(long logged) {
+    Downlink.ShortOutcome shortOutcome(long logged) {
         boolean commits = stage == Stage.COMMITTING;
         return Downlink.ShortOutcome.of(device, number, commits, commits ? valueToTell() : null, logged);
     }

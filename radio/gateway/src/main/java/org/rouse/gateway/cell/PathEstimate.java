@@ -72,6 +72,11 @@ public final class PathEstimate {
         return hops() * timing.hopUs(0);
     }
 
+    /** How long a frame is likely to wait for the channel, over the whole path. */
+    public long queuesUs() {
+        return hops() * timing.queueUs();
+    }
+
     /** How many of its frames in a row were lost before the one just heard. */
     public long lostBeforeNewest() {
         return lostBeforeNewest;

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Start;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.ShortUplink;
@@ -49,6 +50,9 @@ public final class Peer {
 
     /** The highest number that it has been heard to lock or finish. */
     long highestHeard;
+
+    /** It has said that this number and all lower ones are over. */
+    long overThrough;
 
     /** Whether it has said, in this session, which numbers are over. */
     boolean saidOver;
@@ -264,13 +268,16 @@ public final class Peer {
             // A device whose replies are lost can be locked without the gateway knowing.
             errands.add(new Downlink.Floor(address(), floor));
             boolean pings = hearsCalls() || nowUs >= soughtUntilUs;
-            errands.add(pings ? new Downlink.Ping(address()) : attend(ATTEND_FOR_MS, nowUs < urgentUntilUs));
+            errands.add(
+                    pings
+                            ? new Downlink.Ping(address())
+                            : windows.attend(address(), ATTEND_FOR_MS, nowUs < urgentUntilUs, nowUs));
         }
         return errands;
     }
 
-    public Downlink attend(int forMs) {
-        return attend(forMs, false);
+    public Downlink attend(int forMs, long nowUs) {
+        return windows.attend(address(), forMs, false, nowUs);
     }
 
     /** The earliest time at which a frame may find it listening without a call. */
@@ -297,6 +304,10 @@ public final class Peer {
                 silence.unpace();
             }
         }
+    }
+
+    public boolean hasCurrentFirmware() {
+        return radioVersion() == GatewayLink.VERSION;
     }
 
     int radioVersion() {
@@ -388,9 +399,5 @@ public final class Peer {
         if (session != null) {
             session.send(item.build());
         }
-    }
-
-    private Downlink attend(int forMs, boolean forSafety) {
-        return new Downlink.Attend(address(), forMs, Windows.ATTEND_PERIOD_MS, windows.attendListenMs(), forSafety);
     }
 }

@@ -40,11 +40,14 @@ public final class RadioTiming {
     private int frames;
     private long emptyHopUs = 2_400;
     private double contention;
+    private double seemingContention;
     private boolean collides;
+    private int paths;
     private long hopsSum;
     private long hopsSquaredSum;
     private double framesAnArrival = 1;
     private long lateUs;
+    private long queueUs;
     private long callUs = USUAL_CALL_US;
 
     /** How long a frame takes the data channel for each hop. */
@@ -79,6 +82,11 @@ public final class RadioTiming {
         return contention * Math.min(excess * excess, WIDEST_SPREAD);
     }
 
+    /** The same for devices' answers. Senders that sense each other mostly keep apart by themselves, so it begins at a half. */
+    public double answerSpread() {
+        return spread() * Math.min(1, spread() / 2);
+    }
+
     /**
      * How much longer a crowd's votes take than with quick calls and no collisions, in steps of a half. Far crowds were
      * measured to take 80% longer where frames collide, and 65% longer with calls of 50 ms.
@@ -102,8 +110,13 @@ public final class RadioTiming {
         return collides && hopsSum > 0 && (double) hopsSquaredSum >= DEEP_HOPS * (double) hopsSum;
     }
 
+    public double meanHops() {
+        return (double) hopsSum / Math.max(1, paths);
+    }
+
     /** A device's path has this many hops now. It had none before it was first heard. */
     void pathChanged(int formerHops, int hops) {
+        paths += formerHops == 0 ? 1 : 0;
         hopsSum += hops - formerHops;
         hopsSquaredSum += (long) hops * hops - (long) formerHops * formerHops;
     }
@@ -126,6 +139,15 @@ public final class RadioTiming {
         return lateUs;
     }
 
+    /** How long the gateway's last frames waited for each hop. */
+    public long queueUs() {
+        return queueUs;
+    }
+
+    public void frameWaited(long us) {
+        queueUs = Math.max(us, (queueUs + us) / 2);
+    }
+
     void frameReported(long handoverUs) {
         lateUs = Math.max(0, handoverUs - HANDOVER_US);
     }
@@ -146,8 +168,9 @@ public final class RadioTiming {
         if (3 * count >= sorted.length && sorted[0] < 2 * emptyHopUs) {
             emptyHopUs = sorted[count / 2];
             double spread = (double) (sorted[2 * count / 5] - sorted[count / 20]) / STEADY_US - 1;
-            contention += (Math.max(0, Math.min(1, spread)) - contention) / 3;
-            collides = contention > (collides ? 1 - SURELY_CONTENDED : SURELY_CONTENDED);
+            seemingContention += (Math.max(0, Math.min(1, spread)) - seemingContention) / 3;
+            collides = seemingContention > (collides ? 1 - SURELY_CONTENDED : SURELY_CONTENDED);
+            contention = collides ? seemingContention : 0;
         }
     }
 

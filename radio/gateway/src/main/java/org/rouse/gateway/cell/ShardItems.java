@@ -82,7 +82,8 @@ final class ShardItems {
             case LOGGED -> peer.loggedNews |= peer.samples.log(item.getLogged());
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
-            case RELEASE, EXPECT, LEASE, HAND_BACK, KIND_NOT_SET -> {}
+            case EXPECT -> peer.windows().pace.wanted(nowUs);
+            case RELEASE, LEASE, HAND_BACK, KIND_NOT_SET -> {}
         }
     }
 
@@ -168,6 +169,11 @@ final class ShardItems {
     }
 
     private static void commit(Peer peer, Commit commit, long nowUs) {
+        if (commit.getNumber() <= peer.overThrough && !commit.hasStart() && peer.part(commit.getNumber()) == null) {
+            // A former leader had the acknowledgement and never logged it. The device will not say it again by itself.
+            peer.tell(peer.item().setApplied(commit.getNumber()));
+            return;
+        }
         Part part = peer.parts.computeIfAbsent(
                 commit.getNumber(), number -> new Part(peer.address(), number, Stage.VOTED, nowUs));
         part.setEffort(commit.getEffort());
@@ -214,6 +220,7 @@ final class ShardItems {
         peer.stamps.forget();
         peer.loggedNews = false;
         peer.highestHeard = 0;
+        peer.overThrough = 0;
         peer.newestCount = Downlink.StageAge.NONE_HEARD;
         peer.owesGroups = false;
     }

@@ -14,6 +14,14 @@ public final class Silence {
     /** A device that hears a try is awake for some tens of milliseconds, and is allowed one in each second. */
     private static final long LONGEST_PAUSE_US = 90_000_000;
 
+    /** Most outages end within minutes, so the pause stays at this for a while, and is longest only from that age. */
+    private static final long STEADY_PAUSE_US = 3_000_000;
+
+    private static final long LONGEST_FROM_US = 540_000_000;
+
+    /** Over three hops that each lose a fifth, so many all fail about once in a hundred times. */
+    private static final int TRIES_AFTER_A_JAM = 24;
+
     private double chanceOfLoss = 1;
     private boolean paced = true;
     private int tries;
@@ -21,6 +29,7 @@ public final class Silence {
     private int triesInARow;
 
     private int hurriedUntilTry;
+    private int resumedUntilTry;
     private long firstUs;
     private long lastUs;
 
@@ -44,13 +53,15 @@ public final class Silence {
 
     /** The earliest time for the next try. */
     public long nextTryUs() {
-        if (!paced || isHurried()) {
+        if (!paced || isHurried() || isResumed()) {
             return Long.MIN_VALUE;
         }
         if (!isSilent() || tries % TRIES_TOGETHER != 0) {
             return Long.MIN_VALUE;
         }
-        return lastUs + Math.min(LONGEST_PAUSE_US, (lastUs - firstUs) / AGE_TO_PAUSE);
+        long ageUs = lastUs - firstUs;
+        long longUs = (long) (LONGEST_PAUSE_US * StrictMath.pow(Math.min(1, (double) ageUs / LONGEST_FROM_US), 2));
+        return lastUs + Math.min(ageUs / AGE_TO_PAUSE, Math.max(STEADY_PAUSE_US, longUs));
     }
 
     void unanswered(long nowUs, double chanceOfAnswer) {
@@ -67,9 +78,24 @@ public final class Silence {
         return tries < hurriedUntilTry;
     }
 
+    /** Whether its cell has just been heard again after a jam. */
+    public boolean isResumed() {
+        return tries < resumedUntilTry;
+    }
+
     /** It may be back, so the next few tries go at once. */
     void hurry() {
         hurriedUntilTry = tries + 2 * TRIES_TOGETHER;
+    }
+
+    /**
+     * A device of the cell has been heard, after none was for so long. If that explains most of this one's silence, its next tries go at
+     * once, and the result is true. Each such spell must be as long as all before it, so a dead device gets few.
+     */
+    boolean resumesAfter(long jamUs, long nowUs) {
+        boolean resumes = isSilent() && 2 * jamUs > nowUs - firstUs;
+        resumedUntilTry = resumes ? tries + TRIES_AFTER_A_JAM : resumedUntilTry;
+        return resumes;
     }
 
     void unpace() {
@@ -81,5 +107,6 @@ public final class Silence {
         chanceOfLoss = 1;
         tries = 0;
         hurriedUntilTry = 0;
+        resumedUntilTry = 0;
     }
 }

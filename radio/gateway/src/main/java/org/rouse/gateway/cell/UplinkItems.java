@@ -5,6 +5,7 @@ import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
@@ -39,6 +40,7 @@ final class UplinkItems {
                 applied(peer, began.number(), peer.item().setBegan(Translation.began(began)));
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
+                peer.overThrough = Math.max(peer.overThrough, over.through());
                 List.copyOf(peer.parts.headMap(over.through(), true).keySet())
                         .forEach(number -> over(peer, number, frame));
             } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
@@ -51,12 +53,32 @@ final class UplinkItems {
                 peer.tell(peer.item().setSpending(Translation.spending(spending)));
             }
         }
+        if (!peer.hearsCalls() && frame.version() == GatewayLink.VERSION) {
+            noteAcks(peer, frame.items());
+        }
         // One without a receiver is reachable only once it is attentive, so it has merely been heard.
         boolean isAnswer = peer.isProbed(nowUs) && (peer.hearsCalls() || nowUs >= peer.soughtUntilUs);
         if (isAnswer || (wasSilent && peer.hearsCalls())) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setReachableMs(peer.hearsCalls() ? 0 : 1));
         }
+    }
+
+    /** The device listens for this only after a frame that it has sent for its acknowledgements alone. */
+    private static void noteAcks(Peer peer, List<Uplink> items) {
+        long highest = 0;
+        for (Uplink item : items) {
+            if (item instanceof Uplink.Over over) {
+                highest = Math.max(highest, over.through());
+            } else if (item instanceof Uplink.Applied applied) {
+                highest = Math.max(highest, applied.number());
+            } else if (item instanceof Uplink.Began began) {
+                highest = Math.max(highest, began.number());
+            } else if (!(item instanceof Uplink.Manner || item instanceof Uplink.Spending)) {
+                return;
+            }
+        }
+        peer.reply(new Downlink.Noted(peer.address(), highest));
     }
 
     private static void tellFirstOver(Peer peer, List<Uplink> items) {
@@ -135,6 +157,7 @@ final class UplinkItems {
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
+ peer.windows().pace.voted();
         }
         if (part != null && locked) {
             part.heardLocked(vote, false);

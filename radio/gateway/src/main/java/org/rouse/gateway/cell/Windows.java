@@ -1,8 +1,9 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.wire.Downlink;
+
 /** When a device without a wake-up receiver listens: in its scheduled windows, and more often while it is attentive. */
 public final class Windows {
-    public static final int ATTEND_PERIOD_MS = 250;
 
     private static final long US_A_MS = 1_000;
     private static final int WINDOWS_A_PERIOD = 100;
@@ -15,8 +16,8 @@ public final class Windows {
     /** No frame waits longer for the channel. A cell that is joining comes close. */
     private static final long LONGEST_QUEUE_US = 260_000;
 
-    private static final int DOUBT_SHRINKS_BY = 4;
-    private static final int ATTEND_LISTEN_MS = 14;
+    private static final int DOUBT_SHRINKS_BY = 8;
+    private static final int ATTEND_LISTEN_MS = 8;
     private static final int ATTEND_LISTEN_A_HOP_MS = 6;
 
     private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
@@ -30,6 +31,9 @@ public final class Windows {
 
     private final long periodUs;
     private final PathEstimate path;
+    final AttendPace pace = new AttendPace();
+    private int toldPeriodMs = AttendPace.BUSY_PERIOD_MS;
+    private int attendPeriodMs = AttendPace.BUSY_PERIOD_MS;
     private boolean known;
     /** How much earlier than it seems the window may open. */
     private long doubtUs;
@@ -47,8 +51,18 @@ public final class Windows {
     }
 
     /** How long it listens at a time while attentive. A try over a long path takes longer, and fails more often. */
-    int attendListenMs() {
+    private int attendListenMs() {
         return ATTEND_LISTEN_MS + ATTEND_LISTEN_A_HOP_MS * path.hops();
+    }
+
+    Downlink.Attend attend(int address, int forMs, boolean forSafety, long nowUs) {
+        toldPeriodMs = pace.periodMs(forSafety, nowUs);
+        return new Downlink.Attend(address, forMs, toldPeriodMs, attendListenMs(), forSafety);
+    }
+
+    /** Whether it listens more rarely than its use deserves. */
+    public boolean isTooSlow(long nowUs) {
+        return attendPeriodMs > pace.periodMs(false, nowUs);
     }
 
     void endAttention() {
@@ -83,7 +97,7 @@ public final class Windows {
             return nextPeriodUs;
         }
         long driftUs = Math.abs(nowUs - windowUs) / US_FOR_ONE_OF_DRIFT;
-        long earlyUs = EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + doubtUs;
+        long earlyUs = EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs());
         long intoUs = Math.floorMod(nowUs - windowUs + earlyUs + driftUs, periodUs);
         long slackUs = earlyUs + 2 * driftUs;
         if (intoUs < periodUs / WINDOWS_A_PERIOD + slackUs) {
@@ -91,11 +105,11 @@ public final class Windows {
         }
         long waitUs = periodUs - intoUs;
         if (attentiveForUs(nowUs) > 0) {
-            long intoSlotUs = intoUs % (ATTEND_PERIOD_MS * US_A_MS);
+            long intoSlotUs = intoUs % (attendPeriodMs * US_A_MS);
             if (intoSlotUs < attendListenMs() * US_A_MS + slackUs - path.crossingUs()) {
                 return nowUs;
             }
-            waitUs = Math.min(waitUs, ATTEND_PERIOD_MS * US_A_MS - intoSlotUs);
+            waitUs = Math.min(waitUs, attendPeriodMs * US_A_MS - intoSlotUs);
         }
         // A sweep must cover its whole period, also the part before the window that it doubts.
         return sweeps(periods + 1) ? Math.min(nowUs + waitUs, nextPeriodUs) : nowUs + waitUs;
@@ -115,6 +129,8 @@ public final class Windows {
         windowUs = agrees ? seemsUs - Math.max(0, laterUs - driftUs) : seemsUs;
         doubtUs = !agrees ? LONGEST_QUEUE_US : attentiveMs > 0 ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
+        pace.extended(Math.max(0, attentiveMs * US_A_MS - attentiveForUs(saidUs)), saidUs);
+        attendPeriodMs = toldPeriodMs;
         attentiveUntilUs = saidUs + attentiveMs * US_A_MS;
     }
 

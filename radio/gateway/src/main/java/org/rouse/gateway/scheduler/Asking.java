@@ -10,6 +10,7 @@ import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Uplink;
@@ -32,6 +33,9 @@ final class Asking {
 
     private static final long EXPECT_LASTS_US = 50_000;
     private static final int QUICK_TRIES = 3;
+    /** Calls that should have drawn this many answers, and drew none, are not lost but ignored. */
+    private static final double LIKELY_ANSWERS = 3.5;
+
     private static final int CROWD_TRIES = 12;
     private static final long CROWD_MARGIN_US_A_HOP = 20_000;
     private static final int DOUBTFUL_TRIES = 32;
@@ -73,6 +77,7 @@ final class Asking {
     private boolean hasItems;
     private boolean callServes;
     private boolean ofWide;
+
     private boolean ofCrowd;
     private boolean refreshes;
     private boolean overdue;
@@ -117,6 +122,11 @@ final class Asking {
 
     boolean isLate(long nowUs) {
         return wantsVote() && !ofWide && rank != Rank.SPARE && contact.isLate(ageUs(nowUs));
+    }
+
+    /** Whether it is polled for a part that has little time left to show as applied. A crowd has too many such. */
+    boolean isAckOverdue() {
+        return overdue && !ofCrowd && rank != Rank.SPARE;
     }
 
     boolean wantsVote() {
@@ -238,6 +248,11 @@ final class Asking {
                 && wantsFrame(nowUs, false);
     }
 
+    /** For a device that hears no calls. */
+    long reachableUs(long nowUs) {
+        return chase.awaitsAnswer() || wantsFrame(nowUs, false) ? nowUs : windowUs(nowUs);
+    }
+
     /** Whether a frame now would aim at a moment in which the device listens by itself. */
     boolean isInWindow(long nowUs) {
         return isMetInWindows(nowUs) && windowUs(nowUs) <= nowUs;
@@ -266,12 +281,15 @@ final class Asking {
     /** The hints for its prepares in this frame. */
     Hints hints(Part part, boolean inCrowd, long nowUs) {
         boolean hot = heat.isHot(nowUs);
+        boolean presses = part.isSafety()
+                && peer.silence().tries() > 2 * QUICK_TRIES
+                && contact.channel.timing().contention() == 0;
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
         hints = new Hints(
                 part.isSafety(),
                 isOneOfMany() || contact.channel.isReserved()
                         ? 1
-                        : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
+                        : Math.max(contact.briefer.copies(contact.knobs(), Knob.ASK_MISS), presses ? 2 : 1),
                 restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
@@ -320,7 +338,7 @@ final class Asking {
     }
 
     private double haste(long nowUs) {
-        return isLate(nowUs) ? contact.knobs().of(Knob.LATE_HASTE) : 1;
+        return isLate(nowUs) || isAckOverdue() ? contact.knobs().of(Knob.LATE_HASTE) : 1;
     }
 
     /** While a crowd fills the channel each try must count. Its stragglers are pressed like anyone else. */
@@ -358,7 +376,8 @@ final class Asking {
             channel.expect(speaksUs, share * copies * contact.answerUs());
             promptedUs = atUs;
         }
-        long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
+        long aloneUs = speaksUs
+                + contact.hops() * (channel.timing().hopUs(2) + channel.timing().queueUs() / 2);
         long comesUs = channel.isReserved()
                 ? speaksUs + copies * channel.slotUs(contact.hops(), 0)
                 : Math.max(channel.clearUs(), aloneUs);
@@ -395,7 +414,10 @@ final class Asking {
         partsAsked = 0;
         hasItems = false;
         // A device that cannot guess its part says nothing at a call, whatever its brief.
-        callServes = peer.silence().tries() < 2 * QUICK_TRIES;
+        int tries = peer.silence().tries();
+        callServes = tries < 2 * QUICK_TRIES
+                || (tries * Math.max(0.25, contact.delivery() * contact.delivery()) < LIKELY_ANSWERS
+                        && contact.channel.timing().contention() == 0);
         ofWide = false;
         ofCrowd = false;
         refreshes = false;
@@ -431,7 +453,7 @@ final class Asking {
             rank = lacksSafetyAck() ? Rank.SAFETY : overdue || awaited ? Rank.NORMAL : Rank.SPARE;
             // It is as old as its outcome, and so passes the firings that have begun since.
             orderUs = contact.telling.pollsUs() - (overdue ? contact.brief().ackMs() * 1_000L : 0);
-            callServes &= contact.telling.hasLikelyHeardAll();
+            callServes &= contact.telling.hasLikelyHeardAll() && !contact.briefer.has(PointSpec.Role.EVENT);
         }
         if (peer.hasErrand(nowUs)) {
             // A search for a window is always due, so at any higher rank it would shut comfort out.
@@ -455,6 +477,7 @@ final class Asking {
     /** It may be healthy and have been unlucky, which only a try can show. */
     private boolean yieldsAsDoubtful(long nowUs) {
         return peer.silence().tries() >= DOUBTFUL_TRIES
+                && !peer.silence().isResumed()
                 && (contact.channel.losesToCollisions()
                         || (!goesOnTrying(nowUs)
                                 && !owesSafetyVote()

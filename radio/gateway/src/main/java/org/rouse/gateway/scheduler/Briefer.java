@@ -17,7 +17,7 @@ final class Briefer {
     private static final long CLOCK_TOLD_EVERY_US = 600_000_000;
     private static final double TOLD_UNTIL_MISS = 0.03;
 
-    /** Timing alone is told again after this long, or a tenth of it if the load has changed much, and less surely. */
+    /** Timing alone is told again after this long, or a tenth of it if the load has changed much , and less surely. */
     private static final long RETIMED_EVERY_US = 60_000_000;
 
     private static final double MUCH_LOAD = 0.3;
@@ -32,7 +32,7 @@ final class Briefer {
     private static final int QUIET_ACK_MS = 1_400;
     private static final int EARLIEST_ACK_MS = 700;
     private static final int SHOWN_WITHIN_MS = 5_000;
-    private static final int A_POLL_MS = 200;
+    private static final int A_POLL_MS = 50;
     private static final double ALL_POLLS_LOST = 1e-5;
 
     /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
@@ -158,7 +158,12 @@ final class Briefer {
 
     /** The fewest copies that are all lost with at most the knob's chance. */
     int copies(Tuning.Values knobs, Knob miss) {
-        double loss = (1 - peer.path().delivery()) / (1 + channel.timing().spread() / 2);
+        double loss = (1 - peer.path().delivery())
+                / (1
+                        + (miss == Knob.REPORT_MISS
+                                        ? channel.timing().spread()
+                                        : channel.timing().answerSpread())
+                                / 2);
         int copies = 1;
         for (double lost = loss; lost > knobs.of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
             copies++;
@@ -186,7 +191,7 @@ final class Briefer {
                 + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
                 + timing.slowerCallUs();
         double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
-        double spread = inCrowd ? CROWD_TURNS * timing.contention() : timing.spread();
+        double spread = inCrowd ? CROWD_TURNS * timing.contention() : timing.answerSpread();
         boolean reserved = timing.isFragile() && !inCrowd;
         double turnUs = reserved
                 ? (double) channel.slotUs(hops, 0)
@@ -195,14 +200,16 @@ final class Briefer {
         int turn = reserved
                 ? groups.placeOf(peer) % (int) Math.ceil((double) timing.callUs() / turnUs)
                 : groups.placeOf(peer);
-        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.spread())) * hops
+        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
                 + timing.slowerCallUs() * (2.0 + hops) / 1_000;
         int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard() && slowLogUs == 0,
-                !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
+                inCrowd || wide
+                        ? peer.hasCurrentFirmware() && timing.contention() == 0
+                        : knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
                         ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))
                         : 1,
@@ -239,7 +246,7 @@ final class Briefer {
         return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
     }
 
-    private boolean has(PointSpec.Role role) {
+    boolean has(PointSpec.Role role) {
         return peer.spec().getPointsList().stream().anyMatch(point -> point.getRole() == role);
     }
 

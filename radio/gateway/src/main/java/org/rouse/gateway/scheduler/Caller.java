@@ -44,9 +44,13 @@ final class Caller {
         this.done = done;
     }
 
+    boolean isCalling() {
+        return calling;
+    }
+
     /** Makes a call if the channel is free and one is wanted. Those that are asked something are in order. */
     void call(List<Contact> asked, Collection<Contact> told, long nowUs) {
-        if (calling) {
+        if (calling || (asked.isEmpty() && told.isEmpty())) {
             return;
         }
         Set<Contact> wanted = new LinkedHashSet<>();
@@ -111,6 +115,7 @@ final class Caller {
         long answersBeginUs = answersBeginUs(nowUs);
         double aheadUs = (double) Math.max(0, channel.clearUs() - answersBeginUs);
         boolean hurried = false;
+
         for (Contact contact : asked) {
             Asking asking = contact.asking;
             long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() && !asking.refreshes()
@@ -118,6 +123,7 @@ final class Caller {
                     : contact.knobs().us(Knob.CALL_HORIZON_MS)
                             + channel.timing().slowerCallUs();
             boolean spare = asking.rank() == Rank.SPARE;
+
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;
             }
@@ -135,15 +141,18 @@ final class Caller {
     }
 
     private static boolean isAnyLate(List<Contact> asked, Collection<Contact> told, long nowUs) {
-        return asked.stream().anyMatch(contact -> contact.asking.isLate(nowUs))
-                || told.stream().anyMatch(contact -> contact.telling.isLate(nowUs));
+        for (Contact contact : asked) {
+            if (contact.asking.isLate(nowUs)) {
+                return true;
+            }
+        }
+        return !asked.isEmpty() && told.stream().anyMatch(contact -> contact.telling.isLate(nowUs));
     }
 
     /** A near room that has only just been set off loses little by waiting, and its votes would hold up a late one's. */
     private boolean canYield(Contact contact, long nowUs) {
         Asking asking = contact.asking;
-        double untilUs =
-                contact.knobs().us(Knob.YIELD_UNTIL_MS) * (1 + channel.timing().contention());
+        long untilUs = contact.knobs().us(Knob.YIELD_UNTIL_MS);
         return asking.rank() != Rank.SAFETY && !asking.isLate(nowUs) && asking.ageUs(nowUs) < untilUs;
     }
 
@@ -159,7 +168,7 @@ final class Caller {
         air.wake(addresses, left -> {
             long endUs = loop.nowUs();
             for (Contact contact : left ? reached : Set.<Contact>of()) {
-                contact.idleUntilUs = 0;
+                contact.stir();
                 contact.telling.called(endUs);
                 contact.asking.called(endUs);
             }

@@ -25,18 +25,25 @@ final class Channel {
     /** The backoffs of a whole path vary less than those of one hop. */
     private static final double SLOW_PATHS = 1.1;
 
+    /** Where all paths are long, needless repeats fill the rest of a busy channel, so it counts as this much fuller. */
+    private static final double FAR_LOAD = 0.2;
+
+    /** The same for briefs, which must be thrifty before a rush, since they are slow to change in one. */
+    private static final double FAR_PRESSURE = 1.5;
+
     final Bursts bursts = new Bursts();
     final Reservations reservations = new Reservations();
     private final Air air;
     private final Tuning tuning;
     private double reviewedLoad;
+    private double pressure;
     private boolean inBursts;
     private boolean backlogged;
     private boolean crowdIsAsked;
     private int devicesAsked;
     private double votesAwaitedUs;
     private boolean farVotesAwaited;
-    private long queueUs;
+
     private long clearUs;
     private long ownClearUs;
     private long congestedUntilUs;
@@ -50,12 +57,17 @@ final class Channel {
     void review(int devicesWaiting, long nowUs) {
         reservations.forgetPast(nowUs);
         backlogged = devicesWaiting > 2 * Contact.WIDE;
-        reviewedLoad = air.use();
+        // The values for a full channel rest on its queue, and do not suit one whose frames collide.
+        double most = timing().contention() > 0 ? Tuning.CROWDED_LOAD : Double.MAX_VALUE;
+        double load = Math.min(air.use(), most);
+        double farness = timing().contention() > 0 ? 0 : Math.max(0, Math.min(1, timing().meanHops() - 2));
+        reviewedLoad = load * (1 + FAR_LOAD * farness);
+        pressure = load * (1 + FAR_PRESSURE * farness);
         inBursts = bursts.areLikely();
     }
 
     Tuning.Values knobs(int hops) {
-        return isSwamped() ? tuning.swamped() : usualKnobs(hops);
+        return isSwamped() ? tuning.swamped() : tuning.at(reviewedLoad, inBursts, hops);
     }
 
     /** Whether it goes by its {@link Reservations}. A crowd's votes would take too long that way. */
@@ -72,13 +84,22 @@ final class Channel {
         return backlogged || devicesAsked >= Contact.WIDE;
     }
 
+    boolean isInBursts() {
+        return inBursts;
+    }
+
     /** For what outlasts a rush. */
     Tuning.Values usualKnobs(int hops) {
-        return tuning.at(reviewedLoad, inBursts, hops);
+        return tuning.at(pressure, inBursts, hops);
     }
 
     RadioTiming timing() {
         return air.timing();
+    }
+
+    /** The load that briefs go by. */
+    double pressure() {
+        return pressure;
     }
 
     double load() {
@@ -88,11 +109,6 @@ final class Channel {
     /** When all that is known to be on the channel should be over. */
     long clearUs() {
         return clearUs;
-    }
-
-    /** How long the gateway's last frames waited for each hop. */
-    long queueUs() {
-        return queueUs;
     }
 
     /** Where frames collide, the next one waits until the relays are done with the last. */
@@ -105,16 +121,22 @@ final class Channel {
         return backlogged;
     }
 
+    /** The airtime that the votes which are being gathered will need. */
+    double votesAwaitedUs() {
+        return votesAwaitedUs;
+    }
+
     int devicesAsked() {
         return devicesAsked;
     }
 
     void setAsked(List<Contact> asked) {
         devicesAsked = asked.size();
-        crowdIsAsked = asked.stream().anyMatch(contact -> contact.asking.isOfCrowd());
+        crowdIsAsked = false;
         votesAwaitedUs = 0;
         farVotesAwaited = false;
         for (Contact contact : asked) {
+            crowdIsAsked |= contact.asking.isOfCrowd();
             if (contact.asking.wantsVote()) {
                 votesAwaitedUs += contact.answerUs() / contact.delivery();
                 farVotesAwaited |= contact.hops() > 2;
@@ -152,7 +174,7 @@ final class Channel {
                 + (waitedUs < noWaitUs && timing().jam() == 1 ? Math.min(othersUs, NO_WAIT_US) : othersUs)
                 + otherHopsUs;
         ownClearUs = nowUs + (long) (otherHopsUs * timing().spread() * SLOW_HOPS);
-        queueUs = Math.max(waitedUs, (queueUs + waitedUs) / 2);
+        timing().frameWaited(waitedUs);
         if (waitedUs > CONGESTED_US) {
             congestedUntilUs = nowUs + 4 * waitedUs;
         }

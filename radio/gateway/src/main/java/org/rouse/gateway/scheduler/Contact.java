@@ -1,6 +1,7 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioTiming;
@@ -30,16 +31,21 @@ final class Contact {
     final Asking asking;
     final Telling telling;
     final ReportReceipt receipt;
+    private final Consumer<Contact> onStir;
 
     /** Nothing is due before this, unless something changes. */
-    long idleUntilUs;
+    long restsUntilUs;
+
+    /** The transaction that it was last asked for, or that its report most likely set off. */
+    long transaction;
 
     /** While it has a lock or an unlogged sample, it listens for this stretch. */
     private long listensFromUs;
 
     private long listensUntilUs = LONG_AGO;
 
-    Contact(Peer peer, Channel channel, Groups groups) {
+    Contact(Peer peer, Channel channel, Groups groups, Consumer<Contact> onStir) {
+        this.onStir = onStir;
         this.peer = peer;
         this.channel = channel;
         briefer = new Briefer(peer, channel, groups);
@@ -50,6 +56,11 @@ final class Contact {
 
     static boolean isWide(Effort effort) {
         return effort.getWidth() >= WIDE;
+    }
+
+    /** Has the next plan look at it. */
+    void stir() {
+        onStir.accept(this);
     }
 
     int hops() {
@@ -80,7 +91,8 @@ final class Contact {
     /** Whether a firing of this age needs the channel more than others. One that is far later waits for something else. */
     boolean isLate(long ageUs) {
         RadioTiming timing = channel.timing();
-        double lateUs = (double) knobs().us(Knob.LATE_MS) * (1 + timing.contention() / 3) + 3.0 * timing.slowerCallUs();
+        double lateUs =
+                (double) knobs().us(Knob.LATE_MS) * (1 + timing.contention() * 3 / 4) + 3.0 * timing.slowerCallUs();
         return ageUs > lateUs && ageUs < 3 * lateUs;
     }
 
@@ -117,6 +129,16 @@ final class Contact {
         return nowUs + 2 * channel.timing().callUs() < telling.firstToldUs() + brief().callMs() * 1_000L;
     }
 
+    /** One that hears calls goes on listening, since the gateway takes it to be within reach whenever it is not asleep. */
+    boolean mayNap(long nowUs) {
+        return peer.hasCurrentFirmware()
+                && !peer.hearsCalls()
+                && !peer.hasUnloggedSamples()
+                && !asking.wantsVote()
+                && listensFromUs <= nowUs
+                && nowUs < listensUntilUs;
+    }
+
     /** Whether it holds a lock that has no outcome yet. */
     boolean awaitsOutcome() {
         for (Part part : peer.parts()) {
@@ -145,6 +167,7 @@ final class Contact {
                 manner = said;
             }
         }
+
         briefer.heard(manner.unbriefed());
         for (Uplink item : items) {
             if (item instanceof Uplink.Sample sample) {

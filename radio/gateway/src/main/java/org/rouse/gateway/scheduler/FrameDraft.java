@@ -1,7 +1,7 @@
 package org.rouse.gateway.scheduler;
 
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class FrameDraft {
     private final OutgoingFrame frame;
     private final Channel channel;
     private final long handedUs;
-    private final Set<Contact> packed = new HashSet<>();
+    private final Set<Contact> packed = new LinkedHashSet<>();
 
     /** Those that are to answer, and how long each waits for its turn. */
     private final Map<Contact, Long> turnsUs = new LinkedHashMap<>();
@@ -100,7 +100,7 @@ final class FrameDraft {
         int steps = channel.isReserved()
                 ? (int) (answerSlotsUs / Downlink.Turn.STEP_US)
                 : (int) Math.round(answersUs
-                        * channel.timing().spread()
+                        * channel.timing().answerSpread()
                         * contact.knobs().of(Knob.TURN_PATHS)
                         / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
@@ -153,9 +153,9 @@ final class FrameDraft {
     void sent(long nowUs, boolean left) {
         long hopUs = channel.timing().hopUs(frame.sizeBytes());
         channel.sent(nowUs, nowUs - handedUs - hopUs - channel.timing().lateUs(), (frame.hops() - 1) * hopUs);
-        packed.forEach(contact -> contact.idleUntilUs = 0);
+        packed.forEach(Contact::stir);
         turnsUs.forEach((contact, turnUs) -> {
-            contact.idleUntilUs = 0;
+            contact.stir();
             contact.asking.asked(handedUs, nowUs + (contact.hops() - 1) * hopUs, turnUs, left);
         });
     }
@@ -179,8 +179,10 @@ final class FrameDraft {
         boolean any = frame.sizeBytes() > sizeBefore;
         boolean runsOut = peer.windows().attentiveForUs(handedUs) < STAYS_ATTENTIVE_MS * 750L;
         boolean inSteadyUse = handedUs - contact.asking.heat().usedBeforeUs() < STAYS_ATTENTIVE_MS * 1_000L;
-        if (any && !peer.hearsCalls() && runsOut && inSteadyUse) {
-            frame.add(peer, peer.attend(STAYS_ATTENTIVE_MS));
+        if (any
+                && !peer.hearsCalls()
+                && ((runsOut && inSteadyUse) || peer.windows().isTooSlow(handedUs))) {
+            frame.add(peer, peer.attend(STAYS_ATTENTIVE_MS, handedUs));
         }
         return any;
     }

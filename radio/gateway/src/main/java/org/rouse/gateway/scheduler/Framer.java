@@ -33,6 +33,7 @@ final class Framer {
     private final Channel channel;
     private final Runnable done;
     private boolean sending;
+    private long sentUs = Contact.LONG_AGO;
     private long starvedWentUs = Contact.LONG_AGO;
 
     Framer(Loop loop, Air air, Channel channel, Runnable done) {
@@ -72,6 +73,17 @@ final class Framer {
             channel.reservations.noFrameWaits();
             return againUs;
         }
+        long gapEndsUs = sentUs + channel.knobs(1).us(Knob.FRAME_GAP_MS);
+        if (gapEndsUs > nowUs
+                && channel.timing().contention() == 0
+                && toAsk.stream().noneMatch(contact -> contact.asking.rank() == Rank.SAFETY)
+                && toTell.stream()
+                        .noneMatch(contact -> contact.telling.isForSafety()
+                                || contact.peer.hasReplies()
+                                || contact.telling.isOfCrowd())
+                && asked.stream().allMatch(contact -> contact.peer.hearsCalls())) {
+            return gapEndsUs;
+        }
         if (channel.isReserved()) {
             // One that draws no answer may fit between others.
             boolean onlyTells = toAsk.isEmpty() && starved == null;
@@ -97,6 +109,7 @@ final class Framer {
             channel.reservations.reserveFrame(nowUs, draft.slotUs());
         }
         sending = true;
+        sentUs = nowUs;
         air.send(draft.frame(), left -> {
             sending = false;
             draft.sent(loop.nowUs(), left);
@@ -109,10 +122,12 @@ final class Framer {
         if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.losesToCollisions()) {
             return null;
         }
-        return asked.stream()
-                .filter(contact -> contact.asking.isStarved(nowUs))
-                .findFirst()
-                .orElse(null);
+        for (Contact contact : asked) {
+            if (contact.asking.isStarved(nowUs)) {
+                return contact;
+            }
+        }
+        return null;
     }
 
     private void fill(

@@ -67,5 +67,7 @@ public enum Knob {
     /** Where the copies of a "logged" stop. */
     LOGGED_MISS,
     /** Where copies stop riding on frames that go anyway. */
-    RIDE_MISS
+    RIDE_MISS,
+    /** The least time between two frames with nothing for {@code safety}, so that more share each. */
+    FRAME_GAP_MS
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.OutgoingFrame;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink.Ack;
 
 /**
@@ -78,8 +79,10 @@ final class OwedOutcomes {
 
     /** Catches up with the books. */
     News takeNews(long nowUs) {
+        int owed = 0;
         News most = News.NONE;
         for (Part part : peer.parts()) {
+            owed += part.isOutcome() ? 1 : 0;
             if (part.isOutcome() && !outcomes.containsKey(part)) {
                 Told told = new Told();
                 outcomes.put(part, told);
@@ -94,7 +97,7 @@ final class OwedOutcomes {
                 }
             }
         }
-        forgetThoseGone();
+        forgetThoseGone(owed);
         return most;
     }
 
@@ -104,6 +107,16 @@ final class OwedOutcomes {
 
     boolean isAckAwaited() {
         return outcomes.values().stream().anyMatch(told -> told.prompt);
+    }
+
+    /** Where losses come in bursts, blind copies share one fate. So a commit is acknowledged at once, and repeated until it is. */
+    boolean isPressed() {
+        return contact.channel.isInBursts()
+                && moves
+                && !inCrowd
+                && peer.hearsCalls()
+                && contact.channel.timing().contention() == 0
+                && !contact.channel.isSwamped();
     }
 
     boolean isBlind(Part part) {
@@ -126,6 +139,7 @@ final class OwedOutcomes {
     Packed pack(OutgoingFrame frame, Part part, boolean polls, boolean mayBeAsleep, boolean logs, long nowUs) {
         Told told = requireNonNull(outcomes.get(part));
         told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
+        told.prompt |= part.moves() && isPressed();
         Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
         boolean isShort = ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, logs);
         if (!isShort && !frame.addOutcome(peer, part, ack)) {
@@ -140,7 +154,7 @@ final class OwedOutcomes {
     /** A frame shows this part still locked. True if it left the device after the outcome should have come. */
     boolean isLacking(@Nullable Part part, long nowUs) {
         Told told = part == null ? null : outcomes.get(part);
-        long crossingUs = 2 * (contact.leadUs() + contact.hops() * contact.channel.queueUs())
+        long crossingUs = 2 * (contact.leadUs() + peer.path().queuesUs())
                 + contact.channel.timing().hopUs(0)
                 + Contact.MARGIN_US;
         if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
@@ -187,7 +201,13 @@ final class OwedOutcomes {
             Told told = outcomes.get(part);
             if (told != null && told.blind) {
                 told.blind = false;
-                long waitsUs = told.prompt ? SOON_POLL_US : contact.brief().ackMs() * 1_000L + SOON_POLL_US;
+                long waitsUs = SOON_POLL_US
+                        + 1_000L
+                                * (told.prompt
+                                        ? 0
+                                        : isLikelyDone(part)
+                                                ? Brief.NONE.ackMs()
+                                                : contact.brief().ackMs());
                 long fromUs = told.firstUs != NEVER ? told.firstUs : isLikelyDone(part) ? part.knownUs() : LONG_AGO;
                 // Early polls would crowd a channel that is full, or on which frames can collide.
                 boolean hasRoom = !part.isOfCrowd()
@@ -199,12 +219,12 @@ final class OwedOutcomes {
                 peer.released(part);
             }
         }
-        forgetThoseGone();
+        forgetThoseGone(0);
         survey();
     }
 
-    private void forgetThoseGone() {
-        if (!outcomes.isEmpty()) {
+    private void forgetThoseGone(int stillThere) {
+        if (outcomes.size() > stillThere) {
             outcomes.keySet().removeIf(part -> peer.part(part.number()) != part);
         }
     }

@@ -19,6 +19,9 @@ final class RightOfWay {
     /** A cell does not wait for a device that may well be dead. */
     private static final int TRIES = 16;
 
+    /** So few devices of a wide transaction leave most of the channel idle, and it is likely to wait for another cell anyway. */
+    private static final int STRAGGLERS = 8;
+
     /** How much of the recent past safety work has been waiting. */
     private double share;
 
@@ -32,15 +35,25 @@ final class RightOfWay {
             share = waited ? 1 - (1 - share) * kept : share < 0.01 ? 0 : share * kept;
         }
         reviewedUs = nowUs;
-        waited = asked.stream()
-                .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
-                .anyMatch(contact ->
-                        contact.peer.hearsCalls() && contact.peer.silence().tries() < TRIES);
+        waited = !asked.isEmpty()
+                && asked.get(0).asking.rank() == Rank.SAFETY
+                && asked.stream()
+                        .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
+                        .anyMatch(contact -> contact.asking.wantsVote()
+                                && contact.peer.hearsCalls()
+                                && contact.peer.silence().tries() < TRIES);
         if (!waited || (load < ABOVE_LOAD && asked.size() + told.size() < Contact.WIDE)) {
             return;
         }
+        if (asked.stream()
+                        .filter(contact -> contact.asking.rank() == Rank.SAFETY)
+                        .mapToInt(contact -> contact.asking.isOfWide() ? 1 : STRAGGLERS + 1)
+                        .sum()
+                <= STRAGGLERS) {
+            return;
+        }
         if (share < MOST_SHARE) {
-            asked.removeIf(contact -> contact.asking.rank() != Rank.SAFETY);
+            asked.removeIf(contact -> contact.asking.rank() != Rank.SAFETY && !contact.asking.isAckOverdue());
             told.removeIf(contact -> contact.telling.onlyLogsToASleeper() && contact.asking.rank() != Rank.SAFETY);
         } else {
             asked.sort(Comparator.comparingLong(

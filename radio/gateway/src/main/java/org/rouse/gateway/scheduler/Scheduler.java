@@ -1,13 +1,14 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.cell.Part;
@@ -31,6 +32,9 @@ public final class Scheduler implements RadioPolicy {
     /** A firing whose report was slow counts as older, by up to this much. */
     private static final long OLDEST_REPORT_MS = 150;
 
+    private static final long SHORTEST_NAP_US = 30_000;
+    private static final long LONGEST_NAP_US = 1_000_000;
+
     private final Loop loop;
     private final Channel channel;
     private final Groups groups = new Groups();
@@ -39,9 +43,16 @@ public final class Scheduler implements RadioPolicy {
     private final Framer framer;
     private final Map<Integer, Contact> contacts = new HashMap<>();
     private final Set<Contact> active = new LinkedHashSet<>();
-    private final Set<Contact> locked = new HashSet<>();
+    /** Those with nothing to do before a known time. Most wait seconds for an acknowledgement, and no plan looks at them meanwhile. */
+    private final TreeSet<Contact> resting =
+            new TreeSet<>(Comparator.<Contact>comparingLong(contact -> contact.restsUntilUs)
+                    .thenComparingInt(contact -> contact.peer.address()));
+
+    private final Set<Contact> locked = new LinkedHashSet<>();
     private long reportedUs = Contact.LONG_AGO;
     private long reportAgeUs;
+
+    private @Nullable Contact reporter;
     private Loop.@Nullable Timer timer;
     private long timerUs = Contact.NEVER;
 
@@ -56,6 +67,10 @@ public final class Scheduler implements RadioPolicy {
     public void expected(Peer peer, Effort effort) {
         long nowUs = loop.nowUs();
         boolean followsReport = nowUs - reportedUs < SETS_OFF_WITHIN_US;
+        contact(peer).transaction = effort.getTransaction();
+        if (followsReport && reporter != null) {
+            reporter.transaction = effort.getTransaction();
+        }
         contact(peer).asking.expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
     }
 
@@ -63,13 +78,12 @@ public final class Scheduler implements RadioPolicy {
     public void changed(Peer peer) {
         Contact contact = contact(peer);
         groups.enter(contact);
-        contact.idleUntilUs = 0;
         if (contact.awaitsOutcome()) {
             locked.add(contact);
         } else {
             locked.remove(contact);
         }
-        active.add(contact);
+        activate(contact);
         planSoon();
     }
 
@@ -80,6 +94,7 @@ public final class Scheduler implements RadioPolicy {
         if (!items.isEmpty() && items.get(0) instanceof Uplink.Sample sample) {
             reportAgeUs = Math.min(sample.ms(), OLDEST_REPORT_MS) * 1_000;
             reportedUs = nowUs;
+            reporter = contact;
         }
         channel.bursts.lost(peer.path().lostBeforeNewest(), contact.delivery());
         if (Caller.answeredOnlyToItsName(contact) && !channel.isCongested(nowUs)) {
@@ -97,9 +112,15 @@ public final class Scheduler implements RadioPolicy {
         if (known != null && known.peer == peer) {
             return known;
         }
-        Contact contact = new Contact(peer, channel, groups);
+        Contact contact = new Contact(peer, channel, groups, this::activate);
         contacts.put(peer.address(), contact);
         return contact;
+    }
+
+    private void activate(Contact contact) {
+        if (active.add(contact)) {
+            resting.remove(contact);
+        }
     }
 
     private void planSoon() {
@@ -136,20 +157,26 @@ public final class Scheduler implements RadioPolicy {
         List<Contact> asked = new ArrayList<>();
         List<Contact> told = new ArrayList<>();
         long againUs = Contact.NEVER;
+        while (!resting.isEmpty() && resting.first().restsUntilUs <= nowUs) {
+            active.add(resting.pollFirst());
+        }
         for (Iterator<Contact> each = active.iterator(); each.hasNext(); ) {
             Contact contact = each.next();
-            if (contact.idleUntilUs <= nowUs) {
-                contact.idleUntilUs = contact.peer.isServed() ? list(contact, asked, told, nowUs) : Contact.NEVER;
-            }
-            if (contact.idleUntilUs == Contact.NEVER) {
-                each.remove();
-            } else {
+            contact.restsUntilUs = contact.peer.isServed() ? list(contact, asked, told, nowUs) : Contact.NEVER;
+            if (contact.restsUntilUs <= nowUs) {
                 againUs = Math.min(againUs, nextLookUs(contact, nowUs));
+            } else {
+                each.remove();
+                if (contact.restsUntilUs != Contact.NEVER) {
+                    resting.add(contact);
+                }
             }
         }
+        againUs = resting.isEmpty() ? againUs : Math.min(againUs, resting.first().restsUntilUs);
         asked.sort(Asking.ORDER);
         channel.setAsked(asked);
         markCrowds(asked);
+        offerNaps(asked, told, nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
         caller.call(asked, told, nowUs);
         planAt(Math.max(nowUs + 1, Math.min(againUs, framer.send(asked, told, nowUs))));
@@ -169,14 +196,36 @@ public final class Scheduler implements RadioPolicy {
         return asks || tells ? nowUs : contact.telling.pollsUs();
     }
 
-    private static long nextLookUs(Contact contact, long nowUs) {
-        if (contact.idleUntilUs > nowUs) {
-            return contact.idleUntilUs;
-        }
-        long askUs = contact.asking.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
+    private long nextLookUs(Contact contact, long nowUs) {
+
+        // The end of a call brings a plan anyway, and a frame that waits for room says when to look again.
+        long askUs = !caller.isCalling() && contact.asking.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
         long tellUs = contact.telling.isIdle(nowUs) ? Contact.NEVER : nowUs + 10 * LOOK_EVERY_US;
         tellUs = Math.min(tellUs, Math.max(nowUs + LOOK_EVERY_US, contact.receipt.dueUs(nowUs)));
         return Math.min(Math.min(askUs, tellUs), contact.asking.nextUs(nowUs));
+    }
+
+    /** Lets those that have voted sleep until their transaction's last device next listens by itself. */
+    private void offerNaps(List<Contact> asked, List<Contact> told, long nowUs) {
+        Map<Long, Long> untilUs = new HashMap<>(0);
+        for (Contact contact : asked) {
+            if (!contact.peer.hearsCalls() && contact.asking.wantsVote()) {
+                untilUs.merge(contact.asking.transaction(), contact.asking.reachableUs(nowUs), Math::max);
+            }
+        }
+        if (untilUs.isEmpty()) {
+            return;
+        }
+        for (Contact contact : locked) {
+            long napUs = Math.min(untilUs.getOrDefault(contact.transaction, nowUs) - nowUs, LONGEST_NAP_US);
+            if (napUs > SHORTEST_NAP_US && contact.mayNap(nowUs)) {
+                contact.telling.nap(nowUs + napUs);
+                activate(contact);
+                if (!told.contains(contact)) {
+                    told.add(contact);
+                }
+            }
+        }
     }
 
     /** A transaction with many devices in this cell takes so long that they sleep between their votes and its outcome. */

@@ -25,7 +25,7 @@ import org.rouse.wire.Uplink;
  */
 final class Telling {
     /** A crowd has so many members that each must be this unlikely to miss its commit. */
-    private static final double CROWD_MISS = 0.0002;
+    private static final double CROWD_MISS = 0.000_005;
 
     /** Where each copy has the channel to itself, it is cheaper to let the odd device ask. */
     private static final double RESERVED_MISS = 0.06;
@@ -36,6 +36,9 @@ final class Telling {
     /** An actuator that is this likely to lack its commit holds its firing up. */
     private static final double LIKELY_MISS = 0.1;
 
+    /** Where copies that move nothing stop riding. */
+    private static final double READER_RIDE_MISS = 0.04;
+
     /** A report of so many samples most likely has more behind it. */
     private static final int BACKLOG_SAMPLES = 8;
 
@@ -44,6 +47,13 @@ final class Telling {
 
     /** So often it may go back to sleep between calls, untold, before a frame follows the very next call. */
     private static final int MOST_LAPSES = 2;
+
+    /** A commit that is repeated until it is acknowledged counts as this likely to be missing, for so long. */
+    private static final double PRESSED_MISS = 0.4;
+
+    private static final long PRESSED_FOR_US = 700_000;
+    private static final long PRESSED_GAP_US_A_HOP = 9_000;
+    private static final int PRESSING_SLOWS_BY = 16;
 
     private final Contact contact;
     private final Peer peer;
@@ -56,6 +66,7 @@ final class Telling {
     private boolean logs;
     private boolean drains;
     private boolean rests;
+    private long napUntilUs;
     private boolean lacksFloor;
     private boolean repeatsReport;
     private long toldUs = LONG_AGO;
@@ -89,6 +100,11 @@ final class Telling {
             missed = 0;
         }
         owed.survey();
+        if (news == News.CALL && owed.movesCrowd && contact.brief().repeatsAtCalls()) {
+            // It would stop listening long before the copies end, unless it hears the crowd's calls.
+            missed = 0;
+            sleeps = 1;
+        }
         if (!isWanted() && (missed <= knob(Knob.RIDE_MISS) || nowUs - toldUs > RIDES_FOR_US)) {
             missed = 0;
             sleeps = 0;
@@ -102,8 +118,13 @@ final class Telling {
         return contact.awaitsOutcome() || peer.hasUnloggedSamples() || toldUs == LONG_AGO ? 1 : missed;
     }
 
+    /** It has voted, and a device that must vote too cannot be reached before then. */
+    void nap(long untilUs) {
+        napUntilUs = untilUs;
+    }
+
     boolean isIdle(long nowUs) {
-        return missed == 0 && sleeps == 0 && !rests && contact.receipt.lacking(nowUs) == 0;
+        return missed == 0 && sleeps == 0 && !rests && napUntilUs == 0 && contact.receipt.lacking(nowUs) == 0;
     }
 
     /** When an acknowledgement is overdue. */
@@ -162,7 +183,7 @@ final class Telling {
 
     /** When a copy is worth a frame of its own. */
     long dueUs(long nowUs) {
-        if (rests) {
+        if (rests || napUntilUs != 0) {
             return nowUs;
         }
         if (!isWanted() || waitsForOutcome()) {
@@ -180,10 +201,21 @@ final class Telling {
         if (missed <= enough() / 2) {
             return NEVER;
         }
+        if (owed.isPressed() && toldUs != LONG_AGO) {
+            long answerUs = PRESSED_GAP_US_A_HOP * contact.hops() + peer.path().queuesUs();
+            return Math.max(reachableUs, toldUs + answerUs + (toldUs - owed.firstToldUs) / PRESSING_SLOWS_BY);
+        }
         if (owed.movesCrowd
                 || (owed.forSafety && contact.channel.isSwamped())
                 || missed > (owed.moves ? knobs.of(Knob.URGENT_MISS) : 0.6)) {
             return Math.max(reachableUs, toldUs + (owed.movesCrowd ? 0 : knobs.us(Knob.URGENT_GAP_MS)));
+        }
+        if (owed.moves
+                && !owed.inCrowd
+                && !contact.channel.isSwamped()
+                && contact.channel.pressure() < SpareCopies.BELOW_LOAD
+                && contact.channel.timing().contention() == 0) {
+            return Math.max(reachableUs, SpareCopies.dueUs(contact, missed, toldUs, nowUs));
         }
         long dueUs = Math.max(reachableUs, toldUs + knobs.us(Knob.SPARE_GAP_MS) + contact.channel.yieldUs(knobs));
         long waitsUs = knobs.us(Knob.SPARE_WAIT_MS) * (owed.moves && missed > LIKELY_MISS ? 1 : 5);
@@ -192,11 +224,14 @@ final class Telling {
 
     /** Whether a copy is worth its bytes in a frame that goes now. */
     boolean rides(long nowUs) {
-        double worth = contact.channel.isReserved()
-                ? RESERVED_MISS / 2
-                : owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
+        double worth =
+                contact.channel.isReserved() ? RESERVED_MISS / 2 : owed.moves ? knob(Knob.RIDE_MISS) : READER_RIDE_MISS;
+
         boolean callsGoOn = sleeps > callsUntil() && mustCallFirst();
-        return missed > worth && !callsGoOn && contact.listensFromUs() <= nowUs + contact.leadUs();
+        return missed > worth
+                && !callsGoOn
+                && !waitsForOutcome()
+                && contact.listensFromUs() <= nowUs + contact.leadUs();
     }
 
     /** A call that named it has ended. */
@@ -244,6 +279,14 @@ final class Telling {
             contact.listens(nowUs, LONG_AGO);
             packed = true;
         }
+        if (napUntilUs > nowUs
+                && !asked
+                && frame.add(peer, new Downlink.Nap(peer.address(), (int) ((napUntilUs - nowUs) / 1_000)))) {
+            long wakesUs = napUntilUs + peer.path().crossingUs();
+            contact.listens(wakesUs, wakesUs + contact.afterVoteUs());
+            packed = true;
+        }
+        napUntilUs = 0;
         rests = false;
         return packed;
     }
@@ -251,7 +294,8 @@ final class Telling {
     /** What was packed has been handed to the radio. */
     void sent(long nowUs, boolean ownFrame) {
         double delivery = delivery();
-        missed *= 1 - delivery;
+        boolean pressed = owed.isPressed() && missed > 0 && nowUs - owed.firstToldUs < PRESSED_FOR_US;
+        missed = pressed ? PRESSED_MISS : missed * (1 - delivery);
         contact.receipt.told(delivery);
         sleeps *= peer.hearsCalls() ? 1 : 1 - delivery * Asking.HITS_WINDOW;
         toldUs = ownFrame || toldUs == LONG_AGO || isWanted()

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The value of each {@link Knob} in a calm cell, in a crowded one, and where losses come in bursts. Between calm and
- * crowded, values are blended geometrically by the channel's load. They are for a device one hop out. The column {@code
+ * The value of each {@link Knob} in a calm cell, in a crowded one, in a full one, and where losses come in bursts. Between calm and
+ * full, values are blended geometrically by the channel's load. They are for a device one hop out. The column {@code
  * far} multiplies them for three hops or more, and its root for two, so near rooms can save the airtime that far ones
  * need. A cell is swamped while a crowd of devices has work: what counts then is how much gets done, and not how soon.
  * The table is {@code tuning.csv}, which {@code benchmarks/tune} writes.
@@ -25,14 +25,19 @@ public final class Tuning {
     public enum Column {
         CALM,
         CROWDED,
+        FULL,
         BURSTY,
         SWAMPED,
         FAR
     }
 
     private static final double CALM_LOAD = 0.15;
-    private static final double CROWDED_LOAD = 0.8;
-    private static final int STEPS = 8;
+    static final double CROWDED_LOAD = 0.8;
+    private static final int CROWDED_STEP = 8;
+
+    /** The gateway's guess at the load runs a little high, so that of a full channel is past 1. */
+    private static final int STEPS = 11;
+
     private static final int FAR_HOPS = 3;
 
     public static final Tuning DEFAULT = parse(shipped());
@@ -46,14 +51,17 @@ public final class Tuning {
 
     /** Every knob's value under some conditions. */
     static final class Values {
-        private final Map<Knob, Double> values;
+        private final double[] values;
 
         private Values(Map<Knob, Double> values) {
-            this.values = values;
+            this.values = Arrays.stream(Knob.values())
+                    .mapToDouble(knob -> requireNonNull(values.get(knob)))
+                    .toArray();
         }
 
+        @SuppressWarnings("EnumOrdinal") // Each plan reads dozens.
         double of(Knob knob) {
-            return requireNonNull(values.get(knob));
+            return values[knob.ordinal()];
         }
 
         /** For a knob in milliseconds. */
@@ -75,10 +83,11 @@ public final class Tuning {
     private Values blend(int step, double farness) {
         Map<Knob, Double> blend = new EnumMap<>(Knob.class);
         for (Knob knob : Knob.values()) {
-            double calm = value(knob, Column.CALM);
-            double near = step > STEPS
-                    ? value(knob, Column.BURSTY)
-                    : calm * StrictMath.pow(value(knob, Column.CROWDED) / calm, (double) step / STEPS);
+            double crowded = value(knob, Column.CROWDED);
+            double beyond =
+                    (double) (step - CROWDED_STEP) / (step < CROWDED_STEP ? -CROWDED_STEP : STEPS - CROWDED_STEP);
+            double end = value(knob, step < CROWDED_STEP ? Column.CALM : Column.FULL);
+            double near = step > STEPS ? value(knob, Column.BURSTY) : crowded * StrictMath.pow(end / crowded, beyond);
             blend.put(knob, near * StrictMath.pow(value(knob, Column.FAR), farness));
         }
         return new Values(blend);
@@ -114,9 +123,9 @@ public final class Tuning {
     }
 
     Values at(double load, boolean inBursts, int hops) {
-        double crowding = Math.max(0, Math.min(1, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD)));
+        double crowding = Math.max(0, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD));
         return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][
-                inBursts ? STEPS + 1 : (int) Math.round(crowding * STEPS)];
+                inBursts ? STEPS + 1 : (int) Math.min(STEPS, Math.round(crowding * CROWDED_STEP))];
     }
 
     @Override
@@ -127,7 +136,7 @@ public final class Tuning {
                                 .stripTrailingZeros()
                                 .toPlainString())
                         .collect(Collectors.joining(",", knob + ",", "\n")))
-                .collect(Collectors.joining("", "knob,calm,crowded,bursty,swamped,far\n", ""));
+                .collect(Collectors.joining("", "knob,calm,crowded,full,bursty,swamped,far\n", ""));
     }
 
     private static String shipped() {

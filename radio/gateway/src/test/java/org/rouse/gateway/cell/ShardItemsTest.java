@@ -1,5 +1,9 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.messages.proto.Commit;
+import org.rouse.wire.GatewayLink;
+import org.rouse.wire.Uplink;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -43,6 +47,18 @@ class ShardItemsTest {
         assertThat(peer.parts())
                 .extracting(Part::stage, Part::sinceUs)
                 .containsExactly(tuple(Stage.RELEASING, 500_000L), tuple(Stage.ASKING, 500_000L));
+    }
+
+    @Test
+    void aNewLeadersCommitTakesNoAirtimeIfItsDeviceHasAcknowledgedIt() {
+        enrol(1, 0);
+        UplinkItems.take(peer, new GatewayLink.Received(1, GatewayLink.VERSION, 1, 1, List.of(new Uplink.Over(1)), false, false), 100_000);
+        enrol(1, 500_000);
+        for (long number = 1; number <= 2; number++) {
+            ShardItems.take(peer, ShardItem.newBuilder().setCommit(Commit.newBuilder().setNumber(number)).build(), 501_000);
+        }
+
+        assertThat(peer.parts()).extracting(Part::number).containsExactly(2L);
     }
 
     private void enrol(long floor, long nowUs) {

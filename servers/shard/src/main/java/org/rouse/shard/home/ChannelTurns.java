@@ -40,6 +40,9 @@ public final class ChannelTurns {
     /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
     private static final long MOST_UNDER_WAY_US = 150_000;
 
+    /** A round on poor paths spends most of its time waiting for what was lost, so it takes this many to fill a channel. */
+    private static final int LEAST_ROUNDS = 12;
+
     /** A round that takes longer is waiting for something other than the channel. */
     private static final long LONGEST_TURN_US = 2_000_000;
 
@@ -77,6 +80,10 @@ public final class ChannelTurns {
         final TreeSet<Turn> waiting =
                 new TreeSet<>(BY_PRIORITY.thenComparingLong(turn -> turn.transaction.id.getCounter()));
         long loadUs;
+
+        /** More rounds at once would then only lose each other's frames. */
+        boolean collides;
+
         long begunUs = Long.MIN_VALUE / 2;
         long shedUs = Long.MIN_VALUE;
 
@@ -245,6 +252,8 @@ public final class ChannelTurns {
     }
 
     private void begin(Turn turn) {
+        DeviceSpec device = tenure.plan().devices().get(turn.device);
+        turn.channel.collides = device != null && cells.path(device).getSlowerPercent() > 0;
         turn.sinceUs = tenure.steadyUs();
         turn.channel.begunUs = turn.sinceUs;
         turn.channel.underWay.add(turn);
@@ -254,7 +263,9 @@ public final class ChannelTurns {
     private boolean hasRoom(Channel channel) {
         int strain = cells.strain(channel.cell);
         long gapUs = strain > STRAIN_OF_ONE_ROUND ? HALF_THE_FIRST_GAP_US << (strain - STRAIN_OF_ONE_ROUND) : 0;
-        return channel.loadUs < MOST_UNDER_WAY_US >> strain && tenure.steadyUs() - channel.begunUs >= gapUs;
+        return (channel.loadUs < MOST_UNDER_WAY_US >> strain
+                        || (!channel.collides && channel.underWay.size() < LEAST_ROUNDS >> strain))
+                && tenure.steadyUs() - channel.begunUs >= gapUs;
     }
 
     private static boolean neverWaits(Work work) {

@@ -6,15 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 
 class LongJamTest {
     private static final List<String> DEVICES = List.of("a/d0", "a/d1", "a/d2", "a/d3", "a/d4", "a/d5");
     private static final int AFTER_THE_JAM_S = 101;
 
-    /** Most seeds fail, so a change in the random streams only moves the failure. */
     @Test
-    @KnownBug(name = "device-is-not-reached-after-a-jam", failsWith = "the devices that were not reached")
     void devicesThatWereSoughtThroughALongJamAreReachedSoonAfterIt(@TempDir Path folder) {
         for (long seed = 1; seed <= 12; seed++) {
             Stage stage = new Stage(folder)

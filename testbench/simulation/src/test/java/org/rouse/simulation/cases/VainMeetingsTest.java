@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
 
 /** A device without a wake-up receiver is not kept awake for a transaction that cannot commit. */
@@ -77,15 +77,18 @@ class VainMeetingsTest {
     }
 
     @Test
-    @KnownBug(name = "meetings-are-not-rationed", failsWith = "battery-bound")
-    void soDoesARuleWhoseMatchKeepsEndingBeforeTheMeeting() {
+    void aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed() {
         stage.rules("bag a/log\n" + WHEN + " put a/valve (\"v\", 1)\nend")
                 .request(1_000, "other", 5_000, "put a/log (1)");
-        for (long atMs = 10_000; atMs < 600_000; atMs += 20_000) {
-            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 300, "a/smoke", 0, "");
+        for (long atMs = 10_000; atMs < 3_600_000; atMs += 20_000) {
+            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 10, "a/smoke", 0, "");
         }
+        stage.sample(3_640_000, "a/smoke", 1, "").sample(3_660_000, "a/smoke", 0, "");
 
-        assertThat(stage.play(610).attempts("open")).isNotEmpty();
+        Played played = stage.play(3_670);
+
+        assertThat(spentDays(played)).isLessThan(0.25);
+        assertThat(played.lines("a/valve", DeviceLine.Event.ACT)).anyMatch(act -> act.atUs() > 3_640_000_000L);
     }
 
     @ParameterizedTest

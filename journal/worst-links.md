@@ -1,0 +1,97 @@
+# The worst links, and the way to the radio's limit
+
+## The problem
+
+With every path three hops at 20% loss, 0.3.0 served half of the peak within a second and never served an eighth, where its manual said 96%. No check guarded the figure.
+A trace of every frame showed 137 ms of airtime a firing, on a channel that has 150.
+
+The trials here are of `campus-peak` on seeds 1 to 8, with 7 cells and one coordinator. Two runs of the peak differ by about 4 ms of p99 by chance, and far links' unserved by about a third.
+[Benchmarks](../docs/benchmarks.md#other-radios-and-loads) has the figures on other sites. `RadioFiguresTest` now guards each row.
+
+## Tags that cost less
+
+Since 0.3.0 each device of a frame has its own tag, so that a stolen one forges nothing. That made an outcome 7 or 8 bytes.
+
+| option | why not |
+|---|---|
+| One key for a room | A stolen sensor could move its room's dampers. |
+| Tags of two or three bytes, and a lock-out | One guess a firing would succeed within days or months. |
+| A hash chain for each room | A thief who hears a link can pass it on with another value. |
+| A second tag in the header's address | The hardware model counts every tag as payload. |
+| **The tag is the address** | Chosen. A device tries the tags on its own lowest lock, so address, number and head go. A thief gets 26 guesses in a frame where it had one, each still one in 2^32. |
+
+## Far links, each change by itself
+
+| on four sites | within 1 s | unserved of 7,358 |
+|---|---|---|
+| before | 47.8% | 1,064 |
+| bare outcomes alone | 54.9% | 909 |
+| late acknowledgements alone | 70.4% | 514 |
+| both | 74.2% | 456 |
+| both, and spare copies 60 ms apart | 79.4% | 372 |
+| both, and single copies of reports and votes | 82.6% | 296 |
+| both, and four rounds under way | 86.1% | 302 |
+| all five | 94.5% | 87 |
+
+- 0.3.0 acknowledged after 0.7 s on a poor path, to leave room for polls 200 ms apart. Polls really come every 35 to 50 ms, so most of that haste was needless.
+- The shard let two far rounds be under way in a cell. Each takes 300 ms, mostly waiting, so that capped the cell at about the peak's rate. A firing that waited then lost its offer, which cost more airtime.
+- What is still unserved is mostly matches of a second or two that meet the smoke alarm, which takes about a second of a channel that is 80% full. Others lost nine reports in a row.
+
+| on eight sites, from about 120 unserved of 14,852 | unserved | |
+|---|---|---|
+| More copies of a report that keeps being lost | 121 | Kept, for the losses in quiet cells. |
+| The same, sooner | 159 | Lost. |
+| Firings of events, which can wait, yield to those of readings | 119 | No gain, so not kept. |
+| A wide rule's devices vote again at calls, and its polls clear no channel | 79 | Kept. |
+| That, single votes, frames 35 ms apart, and no right of way at all | 36 | `safety` keeps its right of way, but for a wide rule's last devices (43). |
+| As built | 50 | Measured before two last constants moved. |
+
+The constants that suit far links cost the peak 5 ms, so they became a column for a full channel, which a cell of long paths reaches sooner. Moving them there first lost most of the gain (110 to 216 unserved):
+briefs that were told as the load began stayed generous. A search of 274 trials over that column wandered as much as it learnt.
+
+## The peak, each change by itself
+
+| | p50 / p99, ms | µC |
+|---|---|---|
+| before | 65.4 / 250 | 1,031 |
+| bare outcomes | 64.2 / 245 | 1,011 |
+| and late acknowledgements | 63.3 / 238 | 949 |
+| those two, and lone acknowledgements twice from two hops | 63.2 / 238 | 946 |
+| those two, and spare copies by their worth | 62.4 / 232 | 949 |
+| those two, and answers awaited for the queue of each hop | 63.5 / 236 | 946 |
+| those two, and fewer rides for releases and "logged" | 63.0 / 234 | 954 |
+| all, and half a step along the slopes of 131 trials (16 sites) | 63.0 / 230 | 936 |
+
+No constant was worth more than 0.5% for a change of two thirds. A decision that skips the log's beat gave 61.0 / 228 and 925 µC. It was not taken, since the beat is what lets shards share syncs and wake-ups; that cost was not measured.
+
+## Other radios
+
+| case | change | before | after |
+|---|---|---|---|
+| Bursts: p99; half applied; µC | Commits are repeated until acknowledged | 872; 530; 1,852 | 755; 267; 1,992 |
+| | Quicker reports and more calls as well | 755 | 753, not kept |
+| Collisions: p99 | Spare copies by their worth | 533 | 530, not used there |
+| | Reports sooner, or in more copies | 536 | 537 to 540 |
+| | Turns half as long, with four lesser slopes of 107 trials | 542 (12 sites) | 514 (16) |
+
+## Two hundred far dampers
+
+Their votes took 4.1 to 5 s of a deadline of 5, a third of it for prepares that repaired lost votes. Voting again at calls had [failed before](lean-radio.md), since the commit's calls drew 200 votes.
+A device now does so only while it still listens after its vote, and the votes take 3.2 to 4.1 s. Bare outcomes took the commit from 1.8 s to about 1.1.
+
+The last voters then missed their commit by seconds: the gateway took them to be listening, and so did not count on its calls. Polling them at once cost 3 s, and telling them first starved the rest. They now count as asleep, like the others.
+The gap between frames of a full channel, which a crowd must not have, hid that fix for one trial.
+
+## No wake-up receiver
+
+| 4 sites of 4 cells, from cold | µC at the peak | unserved of 4,273 | µC at a tenth |
+|---|---|---|---|
+| A slot every 250 ms | 10,465 | 393 | 37,282 |
+| every 500 ms | 8,933 | 591 | 21,185 |
+| every second | 9,421 | 892 | |
+| Every 250 ms, half as long | 9,053 | 582 | |
+| that, and naps | 6,796 | 580 | |
+| Naps, 500 ms, and a second if seldom used | 5,591 | 538 | |
+| and frames that go early by the queue | 5,260 | 429 | 15,458 |
+
+The wrong guess was that the slots were the cost. Half of it was devices that had voted, listening while the gateway waited for another's slot.

@@ -1,0 +1,116 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.gateway.Protocol;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Settings;
+import org.rouse.scenario.generation.Conditions;
+import org.rouse.scenario.generation.Generator;
+import org.rouse.scenario.generation.Recipe;
+import org.rouse.scenario.generation.RoughRecipe;
+import org.rouse.scenario.generation.RoughWorkload;
+import org.rouse.scenario.generation.Workload;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import org.rouse.verification.Verifier;
+import org.rouse.verification.report.Report;
+
+/**
+ * A small run of each row of benchmarks/radio, so that no change loses one unseen. The limits are for these sites, and leave room for
+ * another stream of losses. If one fails, compare the builds with that tool.
+ */
+class RadioFiguresTest {
+    private static final Conditions USUAL = new Conditions(false, Settings.Radio.DEFAULT);
+    private static final Conditions FAR = new Conditions(true, Settings.Radio.DEFAULT);
+
+    @Test
+    void thePeakKeepsItsWaitAndCharge() {
+        JsonNode report = play(campus(USUAL, 1, 80));
+
+        assertAtMost(report, "/wait_ms/p50", 72);
+        assertAtMost(report, "/wait_ms/p99", 280);
+        assertAtMost(report, "/extra_uc_a_firing", 1050);
+    }
+
+    @Test
+    void aLoadAboveThePeakKeepsItsWait() {
+        assertAtMost(play(campus(USUAL, 1.6, 40)), "/wait_ms/p99", 380);
+    }
+
+    @Test
+    void theWorstLinksServeNearlyAllWithinASecond() {
+        JsonNode report = play(campus(FAR, 1, 40));
+
+        assertThat(report.get("within_1s").asDouble()).isGreaterThan(0.92);
+        assertThat(report.get("served").asDouble())
+                .isGreaterThan(0.985 * report.get("expected").asDouble());
+    }
+
+    @Test
+    void aChannelWhoseFramesCollideKeepsItsWait() {
+        Conditions colliding = new Conditions(false, Settings.Radio.DEFAULT.contended(0));
+
+        assertAtMost(play(campus(colliding, 1, 80)), "/wait_ms/p99", 650);
+    }
+
+    @Test
+    void burstsOfLossKeepTheirWaitAndHalfAppliedTime() {
+        Settings.Radio bursts = new Settings.Radio(Duration.ofMillis(150), Settings.Radio.DEFAULT.wakeCall(), 0, 0);
+        JsonNode report = play(campus(new Conditions(false, bursts), 1, 80));
+
+        assertAtMost(report, "/wait_ms/p99", 900);
+        assertAtMost(report, "/half_applied_ms/p99", 400);
+    }
+
+    @Test
+    void twoHundredFarDampersHaveActedInSevenSeconds() {
+        Scenario crowd = new RoughRecipe(RoughWorkload.CROWDED_ALARM, 1, 200, 160, 0, 1).generate();
+
+        assertAtMost(play(FAR.imposeOn(crowd)), "/wait_ms_by_rule/smoke/max", 7_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 40, 6500", "0.1, 120, 21000"})
+    void devicesWithNoWakeUpReceiverKeepTheirCharge(double load, int seconds, int mostUc) {
+        assertAtMost(play(withoutReceivers(campus(USUAL, load, seconds), "$1")), "/extra_uc_a_firing", mostUc);
+    }
+
+    @Test
+    void devicesWithNoReceiverAndWindowsOfFiveMillisecondsShowAppliedInTime() {
+        assertAtMost(play(withoutReceivers(campus(USUAL, 0.5, 40), "0.5")), "/applied_lag_ms/max", 5_000);
+    }
+
+    private static void assertAtMost(JsonNode report, String figure, double most) {
+        assertThat(report.at(figure).asDouble(Double.POSITIVE_INFINITY))
+                .as(figure)
+                .isBetween(1.0, most);
+    }
+
+    private static Scenario campus(Conditions conditions, double load, int seconds) {
+        return conditions.imposeOn(Generator.generate(Recipe.of(Workload.CAMPUS_PEAK, 5, load, seconds, 1)));
+    }
+
+    private static Scenario withoutReceivers(Scenario usual, String wakePeriodS) {
+        Map<String, String> texts = new TreeMap<>(usual.siteFiles().files());
+        texts.computeIfPresent(
+                SiteFiles.DEVICES, (name, text) -> text.replaceAll(",(\\d+),yes", "," + wakePeriodS + ",no"));
+        SiteFiles files = SiteFiles.of(texts);
+        return new Scenario(
+                files, SiteLoader.load(files), usual.settings(), usual.links(), usual.stimuli(), usual.requests());
+    }
+
+    private static JsonNode play(Scenario scenario) {
+        Scenario alone = scenario.withSettings(scenario.settings().withCluster(1, 1));
+        Report report = Verifier.verify(alone, Simulation.run(alone, Protocol.WAKE_AWARE));
+        assertThat(report.violations()).isEmpty();
+        return report.json();
+    }
+}
