@@ -28,7 +28,9 @@ class AcknowledgementTest {
     void partsWhoseAcknowledgementsAPowerCutTookShowAppliedSoonAfterItsEnd() {
         Scenario scenario = new RoughRecipe(RoughWorkload.POWER_BACK, 1, 100, 120, 0, 2).generate();
 
-        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).violations()).isEmpty();
+        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
+                        .violations())
+                .isEmpty();
     }
 
     @Test

@@ -72,8 +72,8 @@ final class Outbox {
         this.transmitter = transmitter;
         this.briefing = briefing;
         count = memory.link().reservedCount();
- // The power may have failed before the last parts were acknowledged.
- tellsOver = memory.isOver(memory.floor());
+        // The power may have failed before the last parts were acknowledged.
+        tellsOver = memory.isOver(memory.floor());
     }
 
     /** What is said from now until the turn ends waits this long, and not at all if that is zero. */

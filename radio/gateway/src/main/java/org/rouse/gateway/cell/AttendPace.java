@@ -28,12 +28,12 @@ final class AttendPace {
     void wanted(long nowUs) {
         usualGapUs += (Math.min(nowUs - wantedUs, 3 * BUSY_BELOW_US) - usualGapUs) / 4;
         wantedUs = nowUs;
-        }
+    }
 
- /** It has voted on a part. If that fails, its shard rations it. */
- void voted() {
- unusedUs = 0;
-}
+    /** It has voted on a part. If that fails, its shard rations it. */
+    void voted() {
+        unusedUs = 0;
+    }
 
     /** The device has agreed to stay attentive for so much longer. */
     void extended(long byUs, long nowUs) {

@@ -157,7 +157,7 @@ final class UplinkItems {
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
- peer.windows().pace.voted();
+            peer.windows().pace.voted();
         }
         if (part != null && locked) {
             part.heardLocked(vote, false);

@@ -1,15 +1,13 @@
 package org.rouse.gateway.cell;
 
-import org.rouse.messages.proto.Commit;
-import org.rouse.wire.GatewayLink;
-import org.rouse.wire.Uplink;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Member;
@@ -17,6 +15,8 @@ import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Verb;
 import org.rouse.tuples.Value;
+import org.rouse.wire.GatewayLink;
+import org.rouse.wire.Uplink;
 
 class ShardItemsTest {
     private static final DeviceSpec SPEC = DeviceSpec.newBuilder()
@@ -52,10 +52,18 @@ class ShardItemsTest {
     @Test
     void aNewLeadersCommitTakesNoAirtimeIfItsDeviceHasAcknowledgedIt() {
         enrol(1, 0);
-        UplinkItems.take(peer, new GatewayLink.Received(1, GatewayLink.VERSION, 1, 1, List.of(new Uplink.Over(1)), false, false), 100_000);
+        UplinkItems.take(
+                peer,
+                new GatewayLink.Received(1, GatewayLink.VERSION, 1, 1, List.of(new Uplink.Over(1)), false, false),
+                100_000);
         enrol(1, 500_000);
         for (long number = 1; number <= 2; number++) {
-            ShardItems.take(peer, ShardItem.newBuilder().setCommit(Commit.newBuilder().setNumber(number)).build(), 501_000);
+            ShardItems.take(
+                    peer,
+                    ShardItem.newBuilder()
+                            .setCommit(Commit.newBuilder().setNumber(number))
+                            .build(),
+                    501_000);
         }
 
         assertThat(peer.parts()).extracting(Part::number).containsExactly(2L);
