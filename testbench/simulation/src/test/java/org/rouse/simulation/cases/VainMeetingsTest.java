@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import org.rouse.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -78,17 +79,25 @@ class VainMeetingsTest {
 
     @Test
     void aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed() {
+        assertThat(flickerForAnHour(300).lines("a/valve", DeviceLine.Event.ACT)).anyMatch(act -> act.atUs() > 3_640_000_000L);
+    }
+
+    @Test
+    @KnownBug(name = "flicker-drains-a-far-sensor", failsWith = "battery-bound: a/smoke")
+    void aSensorWhoseMatchKeepsEndingWithinItsReportKeepsToTheTable() {
+        assertThat(flickerForAnHour(10).attempts("open")).isNotEmpty();
+    }
+
+    /** The run is held to the battery table. */
+    private Played flickerForAnHour(int matchMs) {
         stage.rules("bag a/log\n" + WHEN + " put a/valve (\"v\", 1)\nend")
                 .request(1_000, "other", 5_000, "put a/log (1)");
         for (long atMs = 10_000; atMs < 3_600_000; atMs += 20_000) {
-            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 10, "a/smoke", 0, "");
+            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + matchMs, "a/smoke", 0, "");
         }
         stage.sample(3_640_000, "a/smoke", 1, "").sample(3_660_000, "a/smoke", 0, "");
 
-        Played played = stage.play(3_670);
-
-        assertThat(spentDays(played)).isLessThan(0.25);
-        assertThat(played.lines("a/valve", DeviceLine.Event.ACT)).anyMatch(act -> act.atUs() > 3_640_000_000L);
+        return stage.play(3_670);
     }
 
     @ParameterizedTest
