@@ -356,6 +356,12 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 history().spent(eventsTakenBy(decision));
             }
         } else if (owed != null && decision != null) {
+            if (decision.getReason() == Reason.SUPERSEDED
+                    && held.waiting(inputs.view(inputs.gone)).hasNext()) {
+                // It is the record of the first match that is given up, even if it was stopped before it had bound
+                // that.
+                owed.tried();
+            }
             owed.aborted(decision);
             if (owed.isOnRecord()) {
                 history().noteAttempt(owed.matchUs);
