@@ -13,3 +13,8 @@ losses fail. In some the probes end with `unreachable` instead. A like case with
 
 The account was empty: the device itself reported 2.75, most of it spent before the meters start. The two fighting rules shared one kept vote, so none of their firings had asked for a part, and the ration slows only
 firings that have. The level rose all the same. Now a firing on readings also counts when the device's own level has risen since the last commit. `ShrunkSeedsTest` holds in all 80 streams.
+
+## The check guessed
+
+A change of the radio's timing made stream 2 fail. The device said that its level was 2.706, so its account was empty and it refused rightly. Its meter had 0.77 of that, and the check added a fixed 12,000 µC for the time before the meters start.
+The meter now keeps what was really spent by then, as `earlier_uc`, and the check adds that.

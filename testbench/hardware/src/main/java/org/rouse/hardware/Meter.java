@@ -13,6 +13,14 @@ final class Meter {
     private long framesSent;
     private long flashWrites;
     private long flashBytes;
+    private long earlierUs;
+
+    /** One that starts from zero, and remembers what transactions have cost so far. */
+    Meter next() {
+        Meter next = new Meter();
+        next.earlierUs = earlierUs + extraUs - unavoidableUs;
+        return next;
+    }
 
     void awake(long spanUs) {
         extraUs += spanUs;
@@ -47,7 +55,8 @@ final class Meter {
                 framesSent,
                 flashWrites,
                 microcoulombs(unavoidableUs),
-                flashBytes);
+                flashBytes,
+                microcoulombs(earlierUs));
     }
 
     private static double microcoulombs(long awakeUs) {

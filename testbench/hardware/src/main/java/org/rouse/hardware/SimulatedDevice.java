@@ -200,7 +200,7 @@ final class SimulatedDevice implements Station {
     Energy zeroMeter() {
         updateMeter();
         Energy spent = meter.read(agenda.wallUs(), provisioning);
-        meter = new Meter();
+        meter = meter.next();
         return spent;
     }
 

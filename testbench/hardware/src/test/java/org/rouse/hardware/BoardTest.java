@@ -103,7 +103,7 @@ class BoardTest {
         assertThat(rig.probe(0).writes).containsExactly(startUs + 18_000, startUs + 21_000);
         assertThat(rig.lines(Energy.class))
                 .containsExactly(
-                        new Energy(rig.lines(Energy.class).get(0).atUs(), "d0", 7, 42, 518_400, 1, 1, 2, 0, 129));
+                        new Energy(rig.lines(Energy.class).get(0).atUs(), "d0", 7, 42, 518_400, 1, 1, 2, 0, 129, 12));
     }
 
     @Test

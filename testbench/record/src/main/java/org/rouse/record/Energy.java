@@ -5,6 +5,7 @@ package org.rouse.record;
  *
  * @param unavoidableUc the share of {@code extraUc} that went on its own samples, joining, and waiting for outcomes
  * @param nvBytes how many bytes its flash writes came to
+ * @param earlierUc what it had spent on transactions before time 0
  */
 public record Energy(
         long atUs,
@@ -16,7 +17,8 @@ public record Energy(
         long framesSent,
         long nvWrites,
         double unavoidableUc,
-        long nvBytes)
+        long nvBytes,
+        double earlierUc)
         implements RecordLine {
     /** The extra charge, in days of the allowance. */
     public double days() {

@@ -27,7 +27,8 @@ final class EnergyTable {
                     "frames_sent",
                     "nv_writes",
                     "unavoidable_uc",
-                    "nv_bytes")
+                    "nv_bytes",
+                    "earlier_uc")
             .setRecordSeparator('\n')
             .get();
     private static final CSVFormat READ =
@@ -47,7 +48,8 @@ final class EnergyTable {
                         energy.framesSent(),
                         energy.nvWrites(),
                         plain(energy.unavoidableUc()),
-                        energy.nvBytes());
+                        energy.nvBytes(),
+                        plain(energy.earlierUc()));
             }
         }
     }
@@ -66,7 +68,8 @@ final class EnergyTable {
                         Long.parseLong(row.get("frames_sent")),
                         Long.parseLong(row.get("nv_writes")),
                         Double.parseDouble(row.get("unavoidable_uc")),
-                        Long.parseLong(row.get("nv_bytes"))));
+                        Long.parseLong(row.get("nv_bytes")),
+                        row.isMapped("earlier_uc") ? Double.parseDouble(row.get("earlier_uc")) : 0));
             }
         } catch (IllegalArgumentException | UncheckedIOException e) {
             throw new BadRecordException(path + ":" + (totals.size() + 2) + ": " + e.getMessage(), e);

@@ -176,7 +176,8 @@ final class LineParser {
                 whole(line, "frames_sent"),
                 whole(line, "nv_writes"),
                 number(line, "unavoidable_uc").doubleValue(),
-                whole(line, "nv_bytes"));
+                whole(line, "nv_bytes"),
+                line.has("earlier_uc") ? number(line, "earlier_uc").doubleValue() : 0);
     }
 
     private FaultLine fault(JsonNode line) {

@@ -210,7 +210,8 @@ public final class RecordMerge {
                     e.framesSent(),
                     e.nvWrites(),
                     e.unavoidableUc(),
-                    e.nvBytes());
+                    e.nvBytes(),
+                    e.earlierUc());
         }
         return line;
     }

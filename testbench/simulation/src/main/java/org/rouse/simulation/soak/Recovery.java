@@ -127,7 +127,8 @@ final class Recovery {
 
     /** Only transactions can use up a ration. Boots and outages are no excuse. */
     static boolean isSpent(Energy energy) {
-        return hasSpent(energy, BatteryRation.SPENT);
+        return energy.extraUc() - energy.unavoidableUc() + energy.earlierUc()
+                > BatteryRation.SPENT * energy.allowanceUcADay();
     }
 
     private static boolean hasSpent(Energy energy, double days) {
