@@ -58,3 +58,9 @@ does not show a hand-over. It was not traced further.
 | A leader hands over | It had the acknowledgement and had not logged it. The gateway then waited a whole time for another. | The gateway remembers it. The cause is by reading, and only `ShardItemsTest` tries it. |
 | No wake-up receiver | A poll could go only in a window. | The device repeats it until it is noted. |
 | A swamped cell | Polls stood back for `safety` work, and called a badge reader a dozen times for a vote that it never gives. | An overdue poll keeps its place, and is pressed. On far links at the peak, about one firing in 15,000 still shows late, by under a second. |
+
+Soak seed 328 was the swamped cell again. An overdue poll kept its place, but that was behind 60 `safety` votes, so its first call came after 1.4 s. The two oldest overdue polls now go ahead of those.
+
+The full cell six hops out, which failed on every second seed, had [another cause](bug-collisions-collapse-a-cell.md): a device was called again and again, and never asked. Its twenty seeds now pass.
+
+**Still open: a crowd.** Of 200 dampers three hops out, a fifth show late, by up to 1.8 s. Their acknowledgements alone need 2.1 s of the channel, and the copies of their commit 2.5 s. That is now the expected failure.

@@ -36,3 +36,6 @@ Of 330 from 7000087, 18 failed:
 
 **Four of the 31 lighter sites now miss one firing each.** They are seeds 5, 19, 21 and 25 of `JammedCellTest`. All 31 were served at `e4f6c884`, so this may be a regression.
 Seed 5 first failed when leaders began to start spread, which changed only the timing. The other three were not bisected. Each is an expected failure, and none is traced.
+
+**One such miss was then traced,** in seed 28, to which another change of timing had moved the failure. A sensor whose vote had grown stale was called 110 times in 3 s, and never sent its prepare. It is asked once it is likely to be listening,
+and on a path that passes a quarter of the calls it seemed to fall asleep as fast as it was woken. That had been mended for slow calls only. A device is now asked on any radio once calls have probably woken it once. All 31 sites are served again.

@@ -24,3 +24,6 @@ The test's case leaves next to no room for any protocol. Its 100 votes take abou
 **Cost.** After one such round has run out of time, its like are turned away for 30 s.
 
 **Test.** `WideRulesTest.aReadOfTooManySensorsBlamesNoHealthyOne`, and `CrowdedCellTest.sensorsThatAreUnlikelyToFitTwoSecondsAreNamedAsTheCause`. For the warnings, `CrowdedCellTest.aRoundThatIsTooWideForItsCellRaisesAnAlarmButNotOneWhoseDeadlineIsOnlyShort` and `DailyWorkTest`.
+
+**The breaker blamed a healthy sensor too.** After three such rounds it took whichever sensor was being asked at the deadline for the culprit, and recorded `unreachable` while it pinged that one.
+It no longer doubts a device whose vote was late in a round that is too wide for its cell.

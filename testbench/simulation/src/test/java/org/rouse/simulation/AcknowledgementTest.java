@@ -43,15 +43,22 @@ class AcknowledgementTest {
                 100);
     }
 
-    /** About every second seed fails, so a change in the random streams only moves the failure. */
     @Test
-    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
     void andThoseOfSuchACellThatIsNearlyFull() {
         Conditions colliding = new Conditions(false, Settings.Radio.DEFAULT.contended(0.3));
         for (long seed = 1; seed <= 20; seed++) {
             assertShownInTime(
                     colliding.imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 48, 91, 0, seed).generate()), 100);
         }
+    }
+
+    @Test
+    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
+    void twoHundredFarDampersShowAppliedWithinFiveSecondsOfActing() {
+        assertShownInTime(
+                new Conditions(true, Settings.Radio.DEFAULT)
+                        .imposeOn(new RoughRecipe(RoughWorkload.CROWDED_ALARM, 1, 200, 100, 0, 1).generate()),
+                200);
     }
 
     private static void assertShownInTime(Scenario scenario, int leastParts) {

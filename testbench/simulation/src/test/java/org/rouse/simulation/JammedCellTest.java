@@ -3,11 +3,8 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.Protocol;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Scenario;
@@ -19,9 +16,6 @@ import org.rouse.verification.history.History;
 import org.rouse.verification.room.Expected;
 
 class JammedCellTest {
-    static List<Long> seedsWithAMiss() {
-        return List.of(5L, 19L, 21L, 25L);
-    }
 
     @Test
     void mostOfTheFiringsOfAJammedCellAreServed() {
@@ -36,15 +30,8 @@ class JammedCellTest {
     @Test
     void roomsSixHopsOutThatCannotSenseEachOtherAreAllServed() {
         LongStream.concat(LongStream.of(1_050_502), LongStream.rangeClosed(1, 30))
-                .filter(seed -> !seedsWithAMiss().contains(seed))
+                .parallel()
                 .forEach(JammedCellTest::assertAllServed);
-    }
-
-    @ParameterizedTest
-    @MethodSource("seedsWithAMiss")
-    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "the firings that were not served")
-    void roomsSixHopsOutAreAllServedOnTheSitesThatMissOneFiring(long seed) {
-        assertAllServed(seed);
     }
 
     @Test

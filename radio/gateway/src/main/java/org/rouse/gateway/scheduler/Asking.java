@@ -68,7 +68,7 @@ final class Asking {
     private long notBeforeUs;
     private boolean begun;
 
-    /** How often slow calls that draw no answer have probably woken it, since it was last asked. */
+    /** How often calls that draw no answer have probably woken it, since it was last asked. */
     private double wokenUnasked;
 
     /** What is wanted, as of the last review. */
@@ -113,6 +113,11 @@ final class Asking {
 
     long orderUs() {
         return orderUs;
+    }
+
+    /** Puts its poll level with {@code safety} votes, until the next review. */
+    void press() {
+        rank = Rank.SAFETY;
     }
 
     /** How long its oldest transaction has been under way, or else how long an answer has been wanted. */
@@ -231,7 +236,8 @@ final class Asking {
         double limit = contact.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF) * (rides ? 1 : haste(nowUs));
         double listens = chase.listensAt(nowUs + contact.leadUs());
         boolean patient = (rank == Rank.SPARE || isOneOfMany() || contact.channel.isReserved()) && chase.awaitsAnswer();
-        // With slow calls over a poor path it falls asleep as fast as it is woken, and is never likely to be listening.
+        // With slow calls or over a very poor path it falls asleep as fast as it is woken, and is never likely to be
+        // listening.
         double mustAskIf = wokenUnasked < 1 ? MUST_ASK_IF : 0;
         return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, mustAskIf)))
                 || isInWindow(nowUs);
@@ -271,7 +277,7 @@ final class Asking {
             prompted(woken + again, contact.brief().voteCopies(), spokeUs, contact.afterVoteUs(), true);
         } else {
             chase.listens(woken, awakeUs, awakeUs + Brief.AFTER_CALL_MS * 1_000L - MARGIN_US);
-            wokenUnasked += contact.channel.timing().slowerCallUs() > 0 ? woken : 0;
+            wokenUnasked += woken;
         }
         if (contact.brief().answersCalls()) {
             peer.parts().forEach(Part::mayHaveLocked);

@@ -207,7 +207,8 @@ final class Briefer {
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard() && slowLogUs == 0,
-                (inCrowd || wide) ? peer.hasCurrentFirmware() && timing.contention() == 0
+                (inCrowd || wide)
+                        ? peer.hasCurrentFirmware() && timing.contention() == 0
                         : knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
                         ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))

@@ -32,9 +32,9 @@ final class Channel {
     private static final double FAR_PRESSURE = 1.5;
 
     /** Paths longer than this lose so much that they need their copies. */
- private static final double DEEP_HOPS = 3.5;
+    private static final double DEEP_HOPS = 3.5;
 
-final Bursts bursts = new Bursts();
+    final Bursts bursts = new Bursts();
     final Reservations reservations = new Reservations();
     private final Air air;
     private final Tuning tuning;
@@ -63,7 +63,9 @@ final Bursts bursts = new Bursts();
         // The values for a full channel rest on its queue, and do not suit one whose frames collide.
         double most = timing().contention() > 0 ? Tuning.CROWDED_LOAD : Double.MAX_VALUE;
         double load = Math.min(air.use(), most);
-        double farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS) ? 0 : Math.max(0, Math.min(1, timing().meanHops() - 2));
+        double farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS)
+                ? 0
+                : Math.max(0, Math.min(1, timing().meanHops() - 2));
         reviewedLoad = load * (1 + FAR_LOAD * farness);
         pressure = load * (1 + FAR_PRESSURE * farness);
         inBursts = bursts.areLikely();

@@ -160,6 +160,7 @@ final class Contact {
         Uplink.Manner manner = new Uplink.Manner(false, false);
         long sampledUs = NEVER;
         boolean offers = false;
+        boolean withdraws = false;
         boolean unasked = false;
         long waitsUs = 0;
         for (Uplink item : items) {
@@ -180,6 +181,7 @@ final class Contact {
                 waitsUs = Math.max(waitsUs, 3_000L * brief().receiptMs());
             } else if (item instanceof Uplink.Vote vote && vote.answer().holdsLock()) {
                 offers |= vote.answer() == Uplink.Answer.OFFERED;
+                withdraws |= vote.answer() == Uplink.Answer.OFFERED && vote.ask() == 0;
                 unasked |= vote.answer().isUnasked();
                 Part part = peer.part(vote.number());
                 // A repeat may be its last before it goes quiet.
@@ -194,6 +196,8 @@ final class Contact {
                 waitsUs = Brief.AFTER_CALL_MS * 1_000L;
             }
         }
+        // A device that has taken an offer back listens at once, and takes no call for its receipt.
+        offers &= !withdraws;
         if (unasked) {
             briefer.offered(nowUs);
         }

@@ -22,11 +22,29 @@ final class RightOfWay {
     /** So few devices of a wide transaction leave most of the channel idle, and it is likely to wait for another cell anyway. */
     private static final int STRAGGLERS = 8;
 
+    private static final int PRESSED_POLLS = 2;
+
     /** How much of the recent past safety work has been waiting. */
     private double share;
 
     private boolean waited;
     private long reviewedUs;
+
+    /**
+     * Puts the oldest overdue polls first. Their parts have about a second left to show as applied, which any queue can outlast. They
+     * are so few that the others lose little. Those that are asked something are in order, before and after.
+     */
+    static void pressOverduePolls(List<Contact> asked) {
+        if (asked.isEmpty() || asked.get(0).asking.rank() != Rank.SAFETY) {
+            return;
+        }
+        asked.stream()
+                .filter(contact ->
+                        contact.asking.isAckOverdue() && contact.peer.silence().tries() < 2 * TRIES)
+                .limit(PRESSED_POLLS)
+                .forEach(contact -> contact.asking.press());
+        asked.sort(Asking.ORDER);
+    }
 
     /** Takes out those that must stand back. Those that are asked something are in order, before and after. */
     void enforce(List<Contact> asked, List<Contact> told, double load, long nowUs) {

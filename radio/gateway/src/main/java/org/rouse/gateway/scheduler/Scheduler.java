@@ -174,6 +174,7 @@ public final class Scheduler implements RadioPolicy {
         }
         againUs = resting.isEmpty() ? againUs : Math.min(againUs, resting.first().restsUntilUs);
         asked.sort(Asking.ORDER);
+        RightOfWay.pressOverduePolls(asked);
         channel.setAsked(asked);
         markCrowds(asked);
         offerNaps(asked, told, nowUs);

@@ -95,7 +95,7 @@ final class Suspects {
         }
         for (BagClaim claim : branch.claims.values()) {
             if (claim.part != null && claim.awaitsVote()) {
-                return new Device(claim.part);
+                return new Device(claim.part, branch.doubt != null);
             }
         }
         return null;
@@ -158,10 +158,11 @@ final class Suspects {
         private final long failedUs = tenure.steadyUs();
         private boolean doubted;
 
-        Device(NumberedPart part) {
+        /** In a round that is too wide for its cell, a vote is late because of the others. */
+        Device(NumberedPart part, boolean tooWide) {
             super(Reason.UNREACHABLE, part.device.getName(), "the device does not answer in time");
             device = part.device;
-            doubted = failedUs - part.askedUs >= Pings.PROMPT_US;
+            doubted = !tooWide && failedUs - part.askedUs >= Pings.PROMPT_US;
         }
 
         @Override

@@ -1,6 +1,5 @@
 package org.rouse.simulation.cases;
 
-import org.rouse.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -78,12 +77,23 @@ class VainMeetingsTest {
     }
 
     @Test
-    void aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed() {
-        assertThat(flickerForAnHour(300).lines("a/valve", DeviceLine.Event.ACT)).anyMatch(act -> act.atUs() > 3_640_000_000L);
+    void aRuleWhoseMatchKeepsEndingBeforeTheMeetingKeepsToTheTable() {
+        stage.rules("bag a/log\n" + WHEN + " put a/valve (\"v\", 1)\nend")
+                .request(1_000, "other", 5_000, "put a/log (1)");
+        for (long atMs = 10_000; atMs < 600_000; atMs += 20_000) {
+            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 300, "a/smoke", 0, "");
+        }
+
+        assertThat(stage.play(610).attempts("open")).isNotEmpty();
     }
 
     @Test
-    @KnownBug(name = "flicker-drains-a-far-sensor", failsWith = "battery-bound: a/smoke")
+    void aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed() {
+        assertThat(flickerForAnHour(300).lines("a/valve", DeviceLine.Event.ACT))
+                .anyMatch(act -> act.atUs() > 3_640_000_000L);
+    }
+
+    @Test
     void aSensorWhoseMatchKeepsEndingWithinItsReportKeepsToTheTable() {
         assertThat(flickerForAnHour(10).attempts("open")).isNotEmpty();
     }
