@@ -21,6 +21,7 @@
     <module>radio/tether</module>
     <module>equipment/proxy</module>
     <module>equipment/modbus</module>
+    <module>equipment/bacnet</module>
     <module>servers/replication</module>
     <module>servers/shard</module>
     <module>servers/coordinator</module>
@@ -176,6 +177,11 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-proxy</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-bacnet</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
+      <artifactId>rouse-bacnet</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
       <artifactId>rouse-modbus</artifactId>
     </dependency>
     <dependency>

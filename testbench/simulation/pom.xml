@@ -42,6 +42,10 @@
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
+      <artifactId>rouse-bacnet</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
       <artifactId>rouse-modbus</artifactId>
     </dependency>
   </dependencies>

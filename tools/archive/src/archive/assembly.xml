@@ -21,6 +21,9 @@
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>src/archive/systemd</directory>

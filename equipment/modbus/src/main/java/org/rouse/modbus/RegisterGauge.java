@@ -8,8 +8,6 @@ import org.rouse.tuples.Value;
 
 /** Compares the readings of a register with its commands. */
 record RegisterGauge(Register register) implements Gauge {
-    private static final BigDecimal MOST_ROUNDING = new BigDecimal("0.02");
-
     @Override
     public Value clamp(Value value) {
         return register.clamp(value);
@@ -39,9 +37,7 @@ record RegisterGauge(Register register) implements Gauge {
         BigDecimal lastPlace = isFloat
                 ? BigDecimal.ONE.movePointLeft(Math.max(0, commanded.number().scale()))
                 : scale;
-        BigDecimal error = read.number().subtract(commanded.number()).abs();
         return (moved || isFloat || scale.compareTo(BigDecimal.ONE) < 0)
-                && error.compareTo(lastPlace.multiply(BigDecimal.TEN)) < 0
-                && error.compareTo(commanded.number().abs().multiply(MOST_ROUNDING)) <= 0;
+                && Gauge.isRounding(read.number(), commanded.number(), lastPlace);
     }
 }

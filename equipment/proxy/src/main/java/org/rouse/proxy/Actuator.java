@@ -59,7 +59,8 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         static final Owed FRESH = new Owed(0, LONG_AGO, null, LONG_AGO);
     }
 
-    record Taken(long untilUs) implements State {}
+    /** Unless it {@code isLastTry}, a write that leaves the point vacant is made again, since a restart may have wiped it. */
+    record Taken(long untilUs, boolean isLastTry) implements State {}
 
     /** An override, which was found by the {@code request} of that number. */
     record Changed(Cause cause, Value reading, long request) implements State {}
@@ -94,6 +95,15 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         return stood != null && standsAt(next.value)
                 ? new Actuator(next, new Stood(next, stood.shown), inDoubt, state)
                 : want(next);
+    }
+
+    /** Where Rouse's commands are kept apart, whatever is there before its first is somebody else's. */
+    Actuator vacantIfUnknown(Point point) {
+        return point.gauge()
+                .vacancy()
+                .filter(vacant -> stood == null)
+                .map(vacant -> new Actuator(wanted, new Stood(Command.of(vacant), vacant), inDoubt, state))
+                .orElse(this);
     }
 
     /** After a restart, local control or a hand-back, when whatever the register shows may be written over. */
@@ -140,7 +150,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             }
             boolean isSlow = accepted.stillWorking() || point.reading() == Reading.FEEDBACK;
             long untilUs = nowUs + (isSlow ? SLOW_READ_BACK_US : READ_BACK_US);
-            return in(isCurrent ? new Taken(untilUs) : new Owed(0, LONG_AGO, null, untilUs));
+            return in(
+                    isCurrent
+                            ? new Taken(untilUs, owed.failures >= PROMPT_TRIES)
+                            : new Owed(0, LONG_AGO, null, untilUs));
         }
         long settlesUs = reply instanceof Port.Unanswered && point.reading() == Reading.FEEDBACK
                 ? nowUs + SLOW_READ_BACK_US
@@ -172,6 +185,13 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             return isUntried ? this : new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing());
         }
         if (state instanceof Taken taken) {
+            if (seen.atUs >= taken.untilUs && point.isVacant(value) && !taken.isLastTry) {
+                return new Actuator(
+                        wanted,
+                        new Stood(Command.of(value), value),
+                        inDoubt,
+                        new Owed(PROMPT_TRIES, LONG_AGO, null, LONG_AGO));
+            }
             return seen.atUs < taken.untilUs ? this : notKept(seen);
         }
         if (stood == null) {

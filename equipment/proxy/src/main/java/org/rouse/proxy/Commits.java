@@ -232,7 +232,8 @@ final class Commits {
     private void ranOut(Holding hold) {
         int point = hold.op().point();
         long number = partOf(hold.id());
-        if (isOpen(number) && !outputs.at(point).hasShown(hold.id())) {
+        if (isOpen(number)
+                && (!outputs.at(point).hasShown(hold.id()) || outputs.reports().isOutOfHand(point))) {
             // The journal has this with the lapse, since the part may be acknowledged only after a restart.
             Change.Began noted = memory.began(number);
             journal.write(new Change.Began(
@@ -242,7 +243,7 @@ final class Commits {
                 .noneMatch(each -> each.ops.isEmpty() || each.ops.stream().anyMatch(op -> op.point() == point))) {
             Stored under = memory.output(point);
             boolean isALine = under != null && isOpen(partOf(under.id()));
-            outputs.uncover(point, under == null ? null : command(point, under, !isALine));
+            outputs.uncover(point, command(point, under, !isALine));
             driver.lookAgain();
             if (isALine) {
                 outrunALateDisk();
@@ -360,7 +361,7 @@ final class Commits {
             int point = ops.get(index).point();
             Stored top = memory.output(point);
             if (Objects.equals(lastAt.get(point), index)) {
-                Command command = top == null ? null : command(point, top, false);
+                Command command = command(point, top, false);
                 if (!isWantedAlready(point, command)) {
                     lines.add(new Outputs.Line(point, command));
                 } else if (outputs.unsettled().containsKey(point)) {
@@ -386,17 +387,28 @@ final class Commits {
     private Map<Integer, Command> wanted() {
         Map<Integer, Command> wanted = new TreeMap<>();
         for (int point : outputs.points()) {
-            Stored top = memory.output(point);
+            Command top = command(point, memory.output(point), false);
             if (top != null) {
-                wanted.put(point, command(point, top, false));
+                wanted.put(point, top);
             }
         }
         return wanted;
     }
 
     /** A tuple may be from before the point's range was narrowed, which the equipment would refuse for ever. It gets the nearest value. */
-    private Command command(int point, Stored tuple, boolean endsHold) {
-        return new Command(tuple.id(), equipment.point(point).gauge().clamp(tuple.value()), endsHold);
+    private @Nullable Command command(int point, @Nullable Stored tuple, boolean endsHold) {
+        Gauge gauge = equipment.point(point).gauge();
+        if (tuple == null) {
+            return gauge.vacancy()
+                    .map(vacant -> new Command(0, vacant, endsHold))
+                    .orElse(null);
+        }
+        int level = memory.holds().all().stream()
+                .filter(hold -> hold.id() == tuple.id() && hold.op().point() == point)
+                .mapToInt(hold -> hold.op().level())
+                .findFirst()
+                .orElse(0);
+        return new Command(tuple.id(), gauge.target(tuple.value(), level), endsHold);
     }
 
     private static long partOf(long tuple) {

@@ -30,6 +30,11 @@ import org.slf4j.LoggerFactory;
 final class Driver {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
     private static final long IDLE_PERIOD_US = 1_000_000;
+    /** A notification may be lost, and a small change gets none. */
+    private static final long FOLLOWED_PERIOD_US = 10_000_000;
+    /** However many notifications come, they cost no more readings than this allows. */
+    private static final long CHANGED_PERIOD_US = 25_000;
+
     private static final long FAULTY_PERIOD_US = 500_000;
     private static final long WATCHFUL_PERIOD_US = 250_000;
     private static final long READ_BACK_PERIOD_US = 50_000;
@@ -95,6 +100,7 @@ final class Driver {
         this.lease = lease;
         this.onRound = onRound;
         plan = new ReadPlan(equipment, port, outputs.signals().points());
+        port.follow(this::changed);
     }
 
     /** At the end of each of the device's turns, since anything may have changed. */
@@ -162,7 +168,20 @@ final class Driver {
     private Optional<String> fault() {
         return plan.first(batch -> batch.refusal != null)
                 .map(batch -> "it refuses to be read: " + batch.refusal)
+                .or(() -> outputs.reports().first(Port.Control.FAULTY))
                 .or(() -> outputs.refusal().filter(why -> outputs.override().isEmpty()));
+    }
+
+    private void changed(int point) {
+        Batch batch = plan.of(point);
+        if (!batch.hasChanged) {
+            batch.hasChanged = true;
+            stepAfter(0);
+        }
+    }
+
+    private static long idlePeriodUs(Batch batch) {
+        return batch.hasChanged ? CHANGED_PERIOD_US : batch.isFollowed ? FOLLOWED_PERIOD_US : IDLE_PERIOD_US;
     }
 
     private void stepAfter(long delayUs) {
@@ -205,9 +224,10 @@ final class Driver {
         Map<Batch, Long> periodsUs = periodsUs();
         Batch routine = plan.batches().stream()
                 .max(Comparator.comparingDouble(
-                        batch -> (double) (nowUs - batch.askedUs) / periodsUs.getOrDefault(batch, IDLE_PERIOD_US)))
+                        batch -> (double) (nowUs - batch.askedUs) / periodsUs.getOrDefault(batch, idlePeriodUs(batch))))
                 .orElseThrow();
         Batch oldest = plan.batches().stream()
+                .filter(batch -> !batch.isFollowed || nowUs - batch.askedUs >= idlePeriodUs(batch))
                 .min(Comparator.comparingLong(batch -> batch.askedUs))
                 .orElseThrow();
         Optional<Batch> needed = neededFor(step).or(() -> plan.first(batch -> batch.answeredIn <= batch.wantedAfter));
@@ -217,13 +237,13 @@ final class Driver {
             boolean yields = !wasRoutine && nowUs - oldest.askedUs >= OVERDUE_US;
             read(yields ? oldest : needed.get(), urgency());
             wasRoutine = yields;
-        } else if (nowUs - routine.askedUs >= periodsUs.getOrDefault(routine, IDLE_PERIOD_US)) {
+        } else if (nowUs - routine.askedUs >= periodsUs.getOrDefault(routine, idlePeriodUs(routine))) {
             boolean isWatched = periodsUs.containsKey(routine) && routine.refusal == null;
             read(routine, isWatched ? Urgency.TRANSACTION : Urgency.POLL);
             wasRoutine = true;
         } else {
             long dueUs = plan.batches().stream()
-                    .mapToLong(batch -> batch.askedUs + periodsUs.getOrDefault(batch, IDLE_PERIOD_US))
+                    .mapToLong(batch -> batch.askedUs + periodsUs.getOrDefault(batch, idlePeriodUs(batch)))
                     .min()
                     .orElseThrow();
             stepAfter(Math.min(dueUs, step instanceof Reconciler.Wait wait ? wait.untilUs() : dueUs) - nowUs);
@@ -242,6 +262,7 @@ final class Driver {
                         plan.guards(),
                         point -> plan.isFresh(point, staleUpTo, nowUs),
                         point -> plan.of(point).readIn > Math.max(lastWrite, staleUpTo),
+                        outputs.reports()::isOutOfHand,
                         signals.readIn()),
                 new Reconciler.Permits(
                         !signals.isLocal() && lease.isHeld() && outputs.diskPermitsLines(),
@@ -264,7 +285,8 @@ final class Driver {
     private Map<Batch, Long> periodsUs() {
         Map<Batch, Long> periodsUs = new HashMap<>();
         if (!attention.points.isEmpty()) {
-            plan.vouchingFor(attention.points).forEach(batch -> periodsUs.put(batch, WATCHFUL_PERIOD_US));
+            plan.vouchingFor(attention.points)
+                    .forEach(batch -> periodsUs.put(batch, Math.min(WATCHFUL_PERIOD_US, idlePeriodUs(batch))));
         }
         outputs.unsettled().forEach((point, output) -> {
             if (output.state() instanceof Actuator.Taken) {
@@ -285,26 +307,30 @@ final class Driver {
     private void read(Batch batch, Urgency urgency) {
         long request = begin();
         batch.askedUs = askedUs;
+        batch.hasChanged = false;
         port.read(batch.points, urgency, reply -> {
             plan.requestEnded(loop.nowUs() - askedUs, reply instanceof Port.Readings);
             unanswered = reply instanceof Port.Unanswered ? batch : null;
             if (reply instanceof Port.Refused refused) {
                 plan.refused(batch, request, refused.why());
+            } else if (reply instanceof Port.TooMany) {
+                plan.divide(batch, List.of(batch.points), request);
+                plan.chooseGuards();
             }
-            end(reply, reply instanceof Port.Readings read && takeIn(batch, read.byPoint(), request));
+            end(reply, reply instanceof Port.Readings read && takeIn(batch, read, request));
         });
     }
 
     /** Says whether the reading ends a blind time that nobody has been told of. */
-    private boolean takeIn(Batch batch, Map<Integer, Value> values, long request) {
+    private boolean takeIn(Batch batch, Port.Readings read, long request) {
         boolean afterSilence = silentUpTo > 0 && batch.readIn <= silentUpTo;
         long beforeUs = plan.read(batch, request, loop.nowUs());
         long unwatchedUs = plan.unwatchedUs(loop.nowUs());
         boolean isLate = unwatchedUs - beforeUs > ReadPlan.LONGEST_UNREAD_US;
         batch.readSinceUs = askedUs;
-        readings.putAll(values);
-        untold.putAll(values);
-        boolean isAlone = outputs.saw(values, loop.nowUs(), request, afterSilence);
+        readings.putAll(read.byPoint());
+        untold.putAll(read.byPoint());
+        boolean isAlone = outputs.saw(read, loop.nowUs(), request, afterSilence);
         if (batch.points.isEmpty()
                 || plan.guards().isEmpty()
                 || batch.points.stream().anyMatch(plan::isNeededToWrite)) {

@@ -35,6 +35,10 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
             return rating.role() == DevicePoint.Role.ACTUATOR;
         }
 
+        boolean isVacant(Value state) {
+            return gauge.vacancy().filter(state::equals).isPresent();
+        }
+
         boolean isReadable() {
             return reading != Reading.NONE;
         }
@@ -79,6 +83,10 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
     }
 
     public static DevicePoint rating(PointSpec point, @Nullable ValueData deadband) {
+        return rating(point, deadband, false);
+    }
+
+    public static DevicePoint rating(PointSpec point, @Nullable ValueData deadband, boolean relinquishes) {
         return new DevicePoint(
                 point.getName(),
                 DevicePoint.Role.valueOf(point.getRole().name()),
@@ -87,7 +95,8 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
                 number(point.hasMax() ? point.getMax() : null),
                 point.hasInitial() ? Protos.value(point.getInitial()) : null,
                 0,
-                number(deadband));
+                number(deadband),
+                relinquishes);
     }
 
     /** Changes when the stored state would mean something else, or belong to other equipment. */

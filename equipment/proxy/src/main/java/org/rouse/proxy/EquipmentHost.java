@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.rouse.gateway.shards.Session;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
@@ -31,7 +32,7 @@ public final class EquipmentHost implements Session.Wired {
     private final String gateway;
     private final Loop loop;
     private final RandomGenerator random;
-    private final Adapter adapter;
+    private final List<Adapter> adapters;
     private final EquipmentDisk disk;
     private final Map<Integer, Hosted> hosted = new HashMap<>();
     private final Map<Session, Set<Integer>> unhosted = new HashMap<>();
@@ -44,11 +45,12 @@ public final class EquipmentHost implements Session.Wired {
 
     private record Hosted(Session session, Equipment equipment, WiredDevice device) {}
 
-    public EquipmentHost(String gateway, Loop loop, RandomGenerator random, Adapter adapter, EquipmentDisk disk) {
+    public EquipmentHost(
+            String gateway, Loop loop, RandomGenerator random, List<Adapter> adapters, EquipmentDisk disk) {
         this.gateway = gateway;
         this.loop = loop;
         this.random = random;
-        this.adapter = adapter;
+        this.adapters = adapters;
         this.disk = disk;
         pacer = new SamplePacer(loop, hosted::size);
     }
@@ -56,7 +58,7 @@ public final class EquipmentHost implements Session.Wired {
     @Override
     public Roster opened(Session session, Roster roster) {
         Map<Boolean, List<Member>> byWired = roster.getMembersList().stream()
-                .collect(Collectors.partitioningBy(member -> adapter.serves(member.getSpec())));
+                .collect(Collectors.partitioningBy(member -> Wiring.isWired(member.getSpec())));
         List<Member> wired = byWired.getOrDefault(true, List.of());
         Set<Integer> listed =
                 wired.stream().map(member -> member.getSpec().getAddress()).collect(Collectors.toSet());
@@ -106,7 +108,7 @@ public final class EquipmentHost implements Session.Wired {
                     spec.getName());
             return false;
         }
-        Equipment equipment = adapter.describe(spec);
+        Equipment equipment = adapterOf(spec).describe(spec);
         Hosted before = hosted.get(spec.getAddress());
         if (before != null && before.session.equals(session) && before.equipment.equals(equipment)) {
             before.device.enrol(member);
@@ -119,7 +121,7 @@ public final class EquipmentHost implements Session.Wired {
                     equipment,
                     loop,
                     random,
-                    adapter.connect(spec),
+                    adapterOf(spec).connect(spec),
                     store,
                     member.getOutputsList(),
                     pacer.new Share(),
@@ -150,11 +152,18 @@ public final class EquipmentHost implements Session.Wired {
     private boolean reopensFor(Session session, DeviceSpec spec) {
         // An edit may have given it to another building's session, whose files must stay.
         if (!hosted.containsKey(spec.getAddress())
-                && !disk.isReady(spec, adapter.describe(spec).layout())) {
+                && !disk.isReady(spec, adapterOf(spec).describe(spec).layout())) {
             return false;
         }
         session.reopen();
         return true;
+    }
+
+    private Adapter adapterOf(DeviceSpec spec) {
+        return adapters.stream()
+                .filter(adapter -> adapter.serves(spec))
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean isHostedFor(Session session, int address) {

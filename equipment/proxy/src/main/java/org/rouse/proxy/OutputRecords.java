@@ -100,7 +100,7 @@ public final class OutputRecords {
         }
         // Before format 3, what stood in place of a value was kept in words. The next reading tells it again.
         return record.getInsteadCount() > 0
-                ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE))
+                ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE, true))
                 : new Actuator(null, stood, inDoubt, new Actuator.Standing());
     }
 
@@ -120,17 +120,18 @@ public final class OutputRecords {
         return (logged.hasSeen() && !logged.getOverridden() ? record.setShown(logged.getSeen()) : record).build();
     }
 
-    /** {@code reading} is the last one, which is told unless a write accounts for what the register shows. */
-    static Optional<KnownOutput> logged(Point point, Actuator output, boolean isOverridden, @Nullable Value reading) {
+    /** {@code reading} is the last one, which is told unless a write accounts for what the register shows, or the equipment says where it is {@code standing}. */
+    static Optional<KnownOutput> logged(
+            Point point, Actuator output, boolean isOverridden, @Nullable Value reading, @Nullable Value standing) {
         Stood stood = output.stood();
         KnownOutput.Builder known = KnownOutput.newBuilder()
                 .setPoint(point.rating().name())
                 .setPlace(point.place())
                 .setOverridden(isOverridden);
-        if (stood != null) {
+        if (stood != null && !point.isVacant(stood.command().value())) {
             known.setValue(Protos.data(stood.command().value()));
         }
-        Value seen = stood == null || isOverridden ? reading : stood.shown();
+        Value seen = standing != null ? standing : stood == null || isOverridden ? reading : stood.shown();
         if (point.isReadable() && seen != null && !seen.equals(Equipment.NOT_A_NUMBER)) {
             known.setSeen(Protos.data(seen));
         }

@@ -35,6 +35,7 @@ import org.rouse.tuples.Value;
 final class Outputs {
     private final Equipment equipment;
     private final Signals signals;
+    private final OutputReports reports;
     private final OutputFile file;
     private final Map<Integer, Actuator> all = new TreeMap<>();
     /** Those of them that do not stand as wanted. */
@@ -65,6 +66,7 @@ final class Outputs {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
         signals = new Signals(equipment, stored);
+        reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();
         Map<String, WrittenOutputs.Output> found = new HashMap<>();
@@ -107,6 +109,10 @@ final class Outputs {
         return signals;
     }
 
+    OutputReports reports() {
+        return reports;
+    }
+
     OutputFile file() {
         return file;
     }
@@ -115,7 +121,7 @@ final class Outputs {
     void resume(Map<Integer, Command> wanted, Predicate<Command> isUnacknowledged) {
         List<Integer> open = new ArrayList<>();
         wanted.forEach((point, command) -> {
-            Actuator before = at(point);
+            Actuator before = at(point).vacantIfUnknown(equipment.point(point));
             Actuator.Stood stood = before.stood();
             boolean isReadable = equipment.point(point).isReadable();
             if (adopting && stood == null && isReadable) {
@@ -203,7 +209,13 @@ final class Outputs {
      *
      * @param afterSilence whether the equipment has been silent since these points were last read
      */
-    boolean saw(Map<Integer, Value> readings, long nowUs, long request, boolean afterSilence) {
+    boolean saw(Port.Readings read, long nowUs, long request, boolean afterSilence) {
+        Map<Integer, Value> readings = read.byPoint();
+        read.reports().forEach((point, report) -> {
+            if (reports.take(point, report)) {
+                known = null;
+            }
+        });
         for (int point : signals.points()) {
             Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
         }
@@ -221,6 +233,7 @@ final class Outputs {
             }
         }
         takeBackWhatAPartLostInSilence();
+        takeBackWhatIsVacant();
         return isExplained && !signals.isLocal() && overrides().allMatch(each -> at(each).isNotKept());
     }
 
@@ -273,16 +286,23 @@ final class Outputs {
         return lines.isEmpty() && file.isSaved();
     }
 
-    /** Why nothing may be written, if somebody else has the equipment. */
+    /** Whether nothing may be written. An output that is only outranked holds up its own line, and no end of a hold. */
+    boolean isTakenOver() {
+        return signals.isLocal() || overrides().findAny().isPresent();
+    }
+
+    /** Why no vote is given, if somebody else has some of the equipment. */
     Optional<String> override() {
         if (signals.isLocal()) {
             return Optional.of("it is under local control");
         }
-        return overrides().findFirst().map(point -> {
-            Command wanted = at(point).wanted();
-            return equipment.nameOf(point) + " is " + ((Changed) at(point).state()).reading()
-                    + (wanted == null ? "" : ", and is commanded to " + wanted.value());
-        });
+        return reports.first(Port.Control.OUTRANKED)
+                .or(() -> overrides().findFirst().map(point -> {
+                    Command wanted = at(point).wanted();
+                    return equipment.nameOf(point) + " is "
+                            + ((Changed) at(point).state()).reading()
+                            + (wanted == null ? "" : ", and is commanded to " + wanted.value());
+                }));
     }
 
     Optional<String> refusal() {
@@ -300,10 +320,13 @@ final class Outputs {
     List<KnownOutput> known() {
         if (known == null) {
             known = all.keySet().stream()
-                    .flatMap(
-                            point -> OutputRecords.logged(
-                                    equipment.point(point), at(point), hasOtherWriter(point), lastReadings.get(point))
-                                    .stream())
+                    .flatMap(point -> OutputRecords.logged(
+                            equipment.point(point),
+                            at(point),
+                            hasOtherWriter(point),
+                            lastReadings.get(point),
+                            reports.standing(point))
+                            .stream())
                     .toList();
         }
         return known;
@@ -337,9 +360,23 @@ final class Outputs {
         }
     }
 
+    /** Equipment that keeps each writer's command apart has lost Rouse's, as in a restart. Writing it again undoes nobody else's. */
+    private void takeBackWhatIsVacant() {
+        List<Integer> vacant = unsettled.keySet().stream()
+                .filter(point -> at(point).state() instanceof Changed changed
+                        && changed.cause() != Cause.NOT_KEPT
+                        && equipment.point(point).isVacant(changed.reading()))
+                .toList();
+        if (!vacant.isEmpty()) {
+            takeBack(vacant);
+        }
+    }
+
     private void takeBack(Predicate<Actuator> which) {
-        List<Integer> points =
-                all.keySet().stream().filter(point -> which.test(at(point))).toList();
+        takeBack(all.keySet().stream().filter(point -> which.test(at(point))).toList());
+    }
+
+    private void takeBack(List<Integer> points) {
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
         putInLine(points);
     }

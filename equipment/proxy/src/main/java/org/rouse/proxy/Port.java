@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.rouse.tuples.Value;
 
 /**
@@ -19,6 +20,14 @@ public interface Port {
 
     /** A write that cannot leave the gateway before {@code untilUs} is not sent. */
     void write(int point, Value value, Urgency urgency, long untilUs, Consumer<Reply> then);
+
+    /** Has the equipment tell of changes, if it can. The listener is given a point that is worth reading now. */
+    default void follow(IntConsumer listener) {}
+
+    /** Whether the equipment has promised to tell of this point's changes. */
+    default boolean isFollowed(int point) {
+        return false;
+    }
 
     /** Raises the urgency of a request that still waits for its turn. */
     void hurry(Urgency urgency);
@@ -38,7 +47,28 @@ public interface Port {
     /** How a request ended. */
     sealed interface Reply {}
 
-    record Readings(Map<Integer, Value> byPoint) implements Reply {}
+    /** Equipment that ranks its writers adds a report of each actuator. The reading of one is then of what Rouse has there. */
+    record Readings(Map<Integer, Value> byPoint, Map<Integer, OutputReport> reports) implements Reply {
+        public Readings(Map<Integer, Value> byPoint) {
+            this(byPoint, Map.of());
+        }
+    }
+
+    /** Where an output stands, and whether it follows Rouse. {@code why} goes after the point's name. */
+    record OutputReport(Value stands, Control control, String why) {}
+
+    /** Whether an output follows Rouse. */
+    enum Control {
+        FREE,
+        /** It does, and will not move for a while, as a compressor that has just started. */
+        PINNED,
+        /** Another writer, or a switch at the equipment, goes before Rouse. */
+        OUTRANKED,
+        FAULTY
+    }
+
+    /** The port has learned that the equipment takes less at once, so the points are to be divided again. */
+    record TooMany() implements Reply {}
 
     /** The equipment has taken a write. If it is {@code stillWorking}, it has said that the value may be slow to show. */
     record Accepted(boolean stillWorking) implements Reply {}

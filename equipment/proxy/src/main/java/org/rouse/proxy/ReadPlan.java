@@ -29,7 +29,8 @@ final class ReadPlan {
     private final Port port;
     private final List<Batch> batches = new ArrayList<>();
     private final Map<Integer, Batch> byPoint = new HashMap<>();
-    private final List<Integer> guards;
+    private final List<Integer> signals;
+    private List<Integer> guards = List.of();
 
     /** The time that requests have taken. */
     private long askingUs;
@@ -42,6 +43,11 @@ final class ReadPlan {
         long askedUs = LONG_AGO;
         /** It is to be read by a later request than this. */
         long wantedAfter;
+
+        /** The equipment has told of a change since it was last asked for. */
+        boolean hasChanged;
+        /** The equipment tells of every point's changes, and another batch shows that it is there. */
+        boolean isFollowed;
 
         long answeredIn;
         long readIn;
@@ -61,12 +67,10 @@ final class ReadPlan {
     ReadPlan(Equipment equipment, Port port, List<Integer> signals) {
         this.equipment = equipment;
         this.port = port;
+        this.signals = signals;
         List<Integer> readable = equipment.where(Point::isReadable);
         (readable.isEmpty() ? List.of(readable) : port.batches(readable)).forEach(this::add);
-        List<Integer> actuators = equipment.where(point -> point.isActuator() && point.isReadable());
-        boolean areFew = actuators.stream().map(this::of).distinct().count() <= MOST_GUARD_BATCHES;
-        guards = Stream.concat(signals.stream(), areFew ? actuators.stream() : Stream.of())
-                .toList();
+        chooseGuards();
     }
 
     List<Batch> batches() {
@@ -118,6 +122,9 @@ final class ReadPlan {
         batch.refusal = null;
         batch.readAtIdleUs = nowUs - askingUs;
         batch.readAtUnwatchedUs = unwatchedUs(nowUs);
+        if (batch.equals(batches.get(0))) {
+            batches.subList(1, batches.size()).forEach(other -> noteWhetherFollowed(other, nowUs));
+        }
         return beforeUs;
     }
 
@@ -130,15 +137,37 @@ final class ReadPlan {
             batch.refusal = why;
             return;
         }
+        divide(batch, List.of(requireNonNull(byNeed.get(true)), requireNonNull(byNeed.get(false))), request);
+    }
+
+    /** Replaces a batch by those that the port makes of each group of its points. */
+    void divide(Batch batch, List<List<Integer>> groups, long request) {
         batches.remove(batch);
-        for (boolean isNeeded : List.of(true, false)) {
-            for (List<Integer> points : port.batches(byNeed.getOrDefault(isNeeded, List.of()))) {
+        for (List<Integer> group : groups) {
+            for (List<Integer> points : port.batches(group)) {
                 Batch part = add(points);
                 part.wantedAfter = request;
                 part.readIn = batch.readIn;
                 part.readAtUnwatchedUs = batch.readAtUnwatchedUs;
             }
         }
+        batches.get(0).isFollowed = false;
+    }
+
+    /** Once the batches have become smaller, the actuators may take too many of them. */
+    void chooseGuards() {
+        List<Integer> actuators = equipment.where(point -> point.isActuator() && point.isReadable());
+        boolean areFew = actuators.stream().map(this::of).distinct().count() <= MOST_GUARD_BATCHES;
+        guards = Stream.concat(signals.stream(), areFew ? actuators.stream() : Stream.of())
+                .toList();
+    }
+
+    /** A batch counts as watched for as long as it is followed and the equipment answers. */
+    private void noteWhetherFollowed(Batch batch, long nowUs) {
+        if (batch.isFollowed) {
+            batch.readAtUnwatchedUs = unwatchedUs(nowUs);
+        }
+        batch.isFollowed = batch.refusal == null && batch.points.stream().allMatch(port::isFollowed);
     }
 
     boolean isNeededToWrite(int point) {

@@ -19,6 +19,7 @@ import org.rouse.proxy.Actuator.Taken;
  *   <li>Nothing is written while any output is overridden, or without a fresh reading that would have shown it to be.
  *   <li>A part's lines are written in their order, each once the one before shows, the disk says that it may, and a lease allows it.
  *   <li>The end of a timed hold waits for no line and no disk. The files have the value under the hold, so a restart knows it.
+ *   <li>An output that another writer outranks is written, which moves nothing. Its line does not show, so later lines wait.
  *   <li>A part is applied when readings that follow its last write show all of it.
  * </ol>
  */
@@ -49,6 +50,7 @@ final class Reconciler {
      * @param guards those, and the actuators that are looked at before any write
      * @param isFresh whether a point's reading is new enough to write on
      * @param isReadBack whether it was taken after the last write
+     * @param isOutOfHand whether the equipment says that the output does not follow Rouse
      * @param signalledIn the oldest request among the last readings of the signals
      */
     record Sight(
@@ -56,6 +58,7 @@ final class Reconciler {
             List<Integer> guards,
             IntPredicate isFresh,
             IntPredicate isReadBack,
+            IntPredicate isOutOfHand,
             long signalledIn) {}
 
     /** Whether a line may be written now, and whether the end of a hold may. */
@@ -83,7 +86,9 @@ final class Reconciler {
         if (overrides.stream().anyMatch(changed -> changed.request() > now.sight.signalledIn)) {
             return new Read(now.sight.signals);
         }
-        if (!now.lines.isEmpty() && now.lines.stream().noneMatch(now.unsettled::containsKey)) {
+        if (!now.lines.isEmpty()
+                && now.lines.stream()
+                        .noneMatch(point -> now.unsettled.containsKey(point) || now.sight.isOutOfHand.test(point))) {
             return read(now, Stream.concat(now.lines.stream(), now.sight.signals.stream()), now.sight.isReadBack)
                     .orElseGet(Confirm::new);
         }
@@ -126,6 +131,9 @@ final class Reconciler {
 
     /** Feedback may follow only once a later line has started the equipment, so it is not waited for. */
     private static boolean holdsUpLaterLines(Situation now, int point) {
+        if (now.sight.isOutOfHand.test(point)) {
+            return true;
+        }
         Actuator output = now.unsettled.get(point);
         if (output == null || output.wanted() == null || output.wanted().endsHold()) {
             return false;

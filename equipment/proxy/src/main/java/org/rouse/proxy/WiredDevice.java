@@ -277,7 +277,7 @@ final class WiredDevice {
                     "{} is not taken back, because it is {}",
                     name,
                     driver.isSilent() ? "silent" : "under local control");
-        } else if (outputs.override().isPresent()) {
+        } else if (outputs.isTakenOver()) {
             LOG.info("{} is handed back", name);
             outputs.handBack();
             driver.lookAgain();
@@ -288,7 +288,7 @@ final class WiredDevice {
     private boolean judge(Asked part) {
         Prepare prepare = part.prepare;
         List<Op> ops = Translation.ops(prepare.getOpsList());
-        Verdict verdict = readsWhatCannotStand(ops)
+        Verdict verdict = readsWhatCannotStand(ops) || ops.stream().anyMatch(this::movesWhatIsPinned)
                 ? new Verdict.Declined(Answer.NOK)
                 : voter.prepare(prepare.getNumber(), prepare.getAsk(), ops, true);
         if (verdict instanceof Verdict.Declined declined) {
@@ -308,6 +308,11 @@ final class WiredDevice {
                 .filter(op -> !op.writes() && equipment.point(op.point()).isActuator())
                 .anyMatch(op -> memory.bag().of(op.point()).stream()
                         .anyMatch(tuple -> !memory.points().get(op.point()).takes(tuple.value())));
+    }
+
+    private boolean movesWhatIsPinned(Op op) {
+        Value value = op instanceof Op.Put put ? put.value() : op instanceof Op.Hold hold ? hold.value() : null;
+        return op.writes() && outputs.reports().isPinnedAgainst(op.point(), value);
     }
 
     private void diskHangs() {
@@ -346,8 +351,7 @@ final class WiredDevice {
         asked.values().forEach(part -> watched.addAll(part.points()));
         // The log has what was written before it has that a part is applied.
         if (driver.answers()) {
-            boolean mayWriteSoon = !watched.isEmpty()
-                    || (outputs.isBusy() && outputs.override().isEmpty());
+            boolean mayWriteSoon = !watched.isEmpty() || (outputs.isBusy() && !outputs.isTakenOver());
             lease.speak(
                     memory.incarnation(),
                     outputs::known,

@@ -12,6 +12,12 @@ public final class Wiring {
         return device.hasModbus() || device.hasBacnet();
     }
 
+    /** Whether the output goes back to its controller's own value when Rouse commands nothing. */
+    public static boolean relinquishes(DeviceSpec device, String point) {
+        return device.getBacnet().getObjectsList().stream()
+                .anyMatch(object -> object.getCommandable() && object.getPoint().equals(point));
+    }
+
     /** Which objects of which controller the points are. An edit of anything else needs no new join. */
     public static BacnetSpec mapping(BacnetSpec spec) {
         BacnetSpec.Builder mapping = BacnetSpec.newBuilder().setDevice(spec.getDevice());

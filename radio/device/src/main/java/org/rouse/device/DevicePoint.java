@@ -10,6 +10,7 @@ import org.rouse.tuples.Value;
  * @param initial an actuator's first position or a slot's first tuple; never set for a sensor
  * @param expiresMs how long an event waits to be taken, or zero for ever
  * @param deadband how far a sensor may stray from its last reading without a new one
+ * @param relinquishes whether the output has a value of its own to go back to, so that a hold needs no base value
  */
 public record DevicePoint(
         String name,
@@ -19,7 +20,20 @@ public record DevicePoint(
         @Nullable BigDecimal max,
         @Nullable Value initial,
         long expiresMs,
-        @Nullable BigDecimal deadband) {
+        @Nullable BigDecimal deadband,
+        boolean relinquishes) {
+    public DevicePoint(
+            String name,
+            Role role,
+            Type type,
+            @Nullable BigDecimal min,
+            @Nullable BigDecimal max,
+            @Nullable Value initial,
+            long expiresMs,
+            @Nullable BigDecimal deadband) {
+        this(name, role, type, min, max, initial, expiresMs, deadband, false);
+    }
+
     public DevicePoint(
             String name,
             Role role,

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.bacnet.client.BacnetAdapter;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
 import org.rouse.modbus.ModbusAdapter;
@@ -61,13 +62,14 @@ public final class GatewayShell {
             Map<String, InetSocketAddress> coordinators,
             Function<String, InetSocketAddress> radios,
             Protocol protocol,
-            @Nullable Path data) {
+            @Nullable Path data,
+            BacnetAccess bacnet) {
         public Settings(
                 List<Path> credentials,
                 Map<String, InetSocketAddress> coordinators,
                 Function<String, InetSocketAddress> radios,
                 Protocol protocol) {
-            this(credentials, coordinators, radios, protocol, null);
+            this(credentials, coordinators, radios, protocol, null, BacnetAccess.UNICAST);
         }
     }
 
@@ -108,7 +110,7 @@ public final class GatewayShell {
                         transport.self(),
                         loop,
                         Threads.freshRandom(),
-                        new ModbusAdapter(new TcpNetwork(loop), loop),
+                        List.of(new ModbusAdapter(new TcpNetwork(loop), loop), shared.bacnet(settings.bacnet())),
                         new EquipmentFolder(own, loop, disk, GatewayShell::halt)));
             }
             loop.execute(gateway::start);
@@ -152,11 +154,19 @@ public final class GatewayShell {
         final Network network;
         private final Threads threads;
         private final Map<InetSocketAddress, RemoteRadios> byAddress = new HashMap<>();
+        private @Nullable BacnetAdapter bacnet;
 
         GatewayLoop(Threads threads, Loop loop) {
             this.threads = threads;
             this.loop = loop;
             network = threads.network(loop, 1);
+        }
+
+        BacnetAdapter bacnet(BacnetAccess access) throws IOException {
+            if (bacnet == null) {
+                bacnet = new BacnetAdapter(access.open(threads, loop), loop, Threads.freshRandom());
+            }
+            return bacnet;
         }
 
         RemoteRadios radiosAt(InetSocketAddress address) throws IOException {

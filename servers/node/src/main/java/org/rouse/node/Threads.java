@@ -85,6 +85,10 @@ public final class Threads implements AutoCloseable {
         return network;
     }
 
+    void closeWithTheRest(Runnable closer) {
+        closers.add(closer);
+    }
+
     /** For work that would stall a loop. */
     public ExecutorService pool(String name, int threadCount) {
         ExecutorService pool = Executors.newFixedThreadPool(threadCount, task -> vital(name, task));

@@ -142,7 +142,7 @@ public final class DevicesCommand implements Callable<Integer> {
                 : cells.stream().distinct().toList();
         Set<String> absent = new HashSet<>(elsewhere);
         scenario.site().devices().stream()
-                .filter(wired -> wired.modbus() != null)
+                .filter(wired -> wired.wiring() != null)
                 .forEach(wired -> absent.add(wired.name()));
         return DevicesShell.hostCells(settings, hosted, absent, address, threads);
     }

@@ -48,6 +48,9 @@ public final class SoakCommand implements Callable<Integer> {
     @Option(names = "--wired", description = "Play plant rooms of Modbus drives instead, and judge their outputs.")
     private boolean wired;
 
+    @Option(names = "--bacnet", description = "The same as --wired, with BACnet controllers.")
+    private boolean bacnet;
+
     @Option(
             names = "--rooms",
             description = "Play histories of one room under outages, which try when rules fire and what they record.")
@@ -71,6 +74,7 @@ public final class SoakCommand implements Callable<Integer> {
         if (rough && skipRough) {
             throw Exit.badInput("--rough with --skip-rough would play nothing; leave one out");
         }
+        wired |= bacnet;
         if (wired && (rough || skipRough)) {
             throw Exit.badInput("--wired has no rough seeds; leave out --rough and --skip-rough");
         }
@@ -106,7 +110,11 @@ public final class SoakCommand implements Callable<Integer> {
                                         + totals.failed().get(0)
                                         + (rough
                                                 ? " --rough"
-                                                : wired ? " --wired" : rooms ? " --rooms" : sites ? " --sites" : "")
+                                                : bacnet
+                                                        ? " --bacnet"
+                                                        : wired
+                                                                ? " --wired"
+                                                                : rooms ? " --rooms" : sites ? " --sites" : "")
                                         + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
@@ -127,7 +135,9 @@ public final class SoakCommand implements Callable<Integer> {
         if (rooms) {
             return Soak.runRoom(seed, folder);
         }
-        return wired ? WiredSoak.run(seed, folder) : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
+        return wired
+                ? WiredSoak.run(bacnet ? WiredSoak.Bus.BACNET : WiredSoak.Bus.MODBUS, seed, folder)
+                : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
     }
 
     private void show(Soak.Verdict verdict) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.rouse.bacnet.client.BacnetAdapter;
 import org.rouse.gateway.Protocol;
 import org.rouse.hardware.LockObserver;
 import org.rouse.messages.proto.Decision;
@@ -22,13 +23,14 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.simulation.equipment.SimulatedBacnet;
 import org.rouse.simulation.equipment.SimulatedBridge;
 import org.rouse.simulation.equipment.SimulatedEquipmentDisk;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
-/** A simulated campus whose gateways reach their wired equipment through simulated bridges. Its radio devices are one lossy hop away. */
+/** A simulated campus whose gateways reach their wired equipment through simulated bridges and a simulated BACnet. Its radio devices are one lossy hop away. */
 public final class WiredCampus {
     private static final long STEP_US = 20_000;
     private static final long PATIENCE_US = 60_000_000;
@@ -37,6 +39,7 @@ public final class WiredCampus {
     private final SiteFiles files;
     private final Site site;
     private final SimulatedCampus campus;
+    private final SimulatedBacnet bacnet;
     private final Map<String, SimulatedEquipmentDisk> disks = new HashMap<>();
 
     /** The bridges are by their host names. */
@@ -50,6 +53,7 @@ public final class WiredCampus {
             Consumer<Decision> decisions) {
         this.clock = clock;
         this.files = files;
+        bacnet = new SimulatedBacnet(clock);
         site = SiteLoader.load(files);
         Map<String, Link> links = new HashMap<>();
         site.devices().forEach(device -> links.put(device.name(), new Link(1, 0.1)));
@@ -70,10 +74,13 @@ public final class WiredCampus {
                     gateway,
                     loop,
                     random.split(),
-                    new ModbusAdapter(
-                            (host, port, listener) ->
-                                    requireNonNull(bridges.get(host), host).connect(peer, listener),
-                            loop),
+                    List.of(
+                            new ModbusAdapter(
+                                    (host, port, listener) -> requireNonNull(bridges.get(host), host)
+                                            .connect(peer, listener),
+                                    loop),
+                            new BacnetAdapter(
+                                    bacnet.join(gateway, loop), loop, new SplittableRandom(seed + clock.nowUs()))),
                     disk(gateway).mountedBy(loop));
         });
     }
@@ -87,13 +94,17 @@ public final class WiredCampus {
         campus.startGateways();
         // The campus has built a radio board for each row, wired or not.
         site.devices().stream()
-                .filter(device -> device.modbus() != null)
+                .filter(device -> device.wiring() != null)
                 .forEach(device -> campus.fault(FaultLine.Target.DEVICE, device.name(), Fault.Action.KILL, true));
         campus.powerDevicesOn();
     }
 
     public SimulatedCampus campus() {
         return campus;
+    }
+
+    public SimulatedBacnet bacnet() {
+        return bacnet;
     }
 
     public SimulatedEquipmentDisk disk(String gateway) {

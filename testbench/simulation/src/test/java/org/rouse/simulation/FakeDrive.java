@@ -59,7 +59,7 @@ final class FakeDrive {
 
     EquipmentHost hostAt(String gateway, Loop loop, RandomGenerator random) {
         ModbusNetwork network = (host, port, listener) -> new FakeConnection(gateway, loop, listener);
-        return new EquipmentHost(gateway, loop, random, new ModbusAdapter(network, loop), diskAt(loop));
+        return new EquipmentHost(gateway, loop, random, List.of(new ModbusAdapter(network, loop)), diskAt(loop));
     }
 
     private EquipmentDisk diskAt(Loop loop) {

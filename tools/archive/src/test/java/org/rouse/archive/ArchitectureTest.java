@@ -43,12 +43,13 @@ class ArchitectureTest {
             gateway: wire messages platform
             proxy: device gateway
             modbus: proxy
+            bacnet: proxy site
             replication: platform
             shard: messages replication
             coordinator: shard site
             network: platform wire
             api: coordinator network
-            node: api modbus tether
+            node: api modbus bacnet tether
             client:
             mqtt: client platform
             cli: node mqtt
@@ -56,7 +57,7 @@ class ArchitectureTest {
             record: tuples
             hardware: device tether scenario record
             verification: scenario record
-            simulation: coordinator modbus hardware verification
+            simulation: coordinator modbus bacnet hardware verification
             launch: node client simulation
             sequences: coordinator gateway hardware
             commands: cli launch sequences
@@ -73,6 +74,7 @@ class ArchitectureTest {
             "gateway",
             "proxy",
             "modbus",
+            "bacnet",
             "replication",
             "shard",
             "coordinator",
@@ -83,13 +85,15 @@ class ArchitectureTest {
 
     private static final String REAL_BUS = "org.rouse.modbus.io";
 
+    private static final String REAL_UDP = "org.rouse.bacnet.io";
+
     private static final String REAL_FILES = "org.rouse.proxy.io";
 
     private static final Pattern OUTSIDE_TYPES = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.Thread",
             "org\\.rouse\\.replication\\.disk\\.file\\..*",
-            "org\\.rouse\\.(proxy|modbus)\\.io\\..*",
+            "org\\.rouse\\.(proxy|modbus|bacnet)\\.io\\..*",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom|locks\\.LockSupport)",
             "java\\.security\\.SecureRandom",
@@ -177,7 +181,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(packages)
                 .and()
-                .resideOutsideOfPackages(REAL_DISK, REAL_BUS, REAL_FILES)
+                .resideOutsideOfPackages(REAL_DISK, REAL_BUS, REAL_UDP, REAL_FILES)
                 .should()
                 .accessTargetWhere(describe("it is a clock, thread, socket or random source", ArchitectureTest::leaks));
     }

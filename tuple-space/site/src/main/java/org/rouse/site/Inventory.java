@@ -28,12 +28,14 @@ final class Inventory {
                     List.of("device", "gateway", "wake_period_s", "on_demand"),
                     List.of("allowance_ua", "out_of_service"))
             .withLabelColumns(List.of("mains", HeartbeatPolicy.COLUMN, HardwareIds.COLUMN))
-            .withLabelColumns(ModbusColumns.OF_DEVICES);
+            .withLabelColumns(ModbusColumns.OF_DEVICES)
+            .withLabelColumns(BacnetColumns.OF_DEVICES);
     private static final Table POINT_TABLE = new Table(
                     POINTS,
                     List.of("device", "point", "role", "type"),
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
-            .withLabelColumns(RegisterRow.COLUMNS);
+            .withLabelColumns(RegisterRow.COLUMNS)
+            .withLabelColumns(ObjectRow.COLUMNS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
     private static final Duration SHORTEST_WITHOUT_CALLS = Duration.ofMillis(300);
 
@@ -43,7 +45,7 @@ final class Inventory {
     private final DeclaredNames gatewayNames = new DeclaredNames(GATEWAYS, "gateway");
     private final DeclaredNames deviceNames = new DeclaredNames(DEVICES, "device");
     private final HardwareIds hardwareIds = new HardwareIds();
-    private final ModbusColumns modbus;
+    private final List<WiredColumns> protocols;
     private final List<SiteGateway> gateways = new ArrayList<>();
     private final Map<String, SiteDevice> devices = new LinkedHashMap<>();
     private final Set<String> withUnreadPoints = new HashSet<>();
@@ -53,14 +55,14 @@ final class Inventory {
     Inventory(SiteFiles files, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
-        this.modbus = new ModbusColumns(mistakes, warnings);
+        protocols = List.of(new ModbusColumns(mistakes, warnings), new BacnetColumns(mistakes, warnings));
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
-        devices.replaceAll((name, device) -> modbus.completed(device));
+        protocols.forEach(protocol -> devices.replaceAll((name, device) -> protocol.completed(device)));
         for (SiteDevice device : devices.values()) {
             if (device.points().isEmpty()) {
-                (device.modbus() == null ? warnings : mistakes)
+                (device.wiring() == null ? warnings : mistakes)
                         .add(DEVICES, deviceNames.lineOf(device.name()), device.name() + " has no row in " + POINTS);
             }
         }
@@ -124,7 +126,7 @@ final class Inventory {
             labelHeadings.addAll(row.header().labels().keySet());
         }
         String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row, mistakes), "");
-        boolean wired = row.has(ModbusColumns.HOST);
+        boolean wired = row.has(ModbusColumns.HOST) || BacnetColumns.isController(row);
         SiteDevice device = new SiteDevice(
                 name,
                 mistakes.cell(DEVICES, row, () -> gatewayNames.referTo(row, "gateway"), ""),
@@ -146,7 +148,7 @@ final class Inventory {
                 hardwareIds.read(row, mistakes.stricter()),
                 null);
         warnOfASmallAllowance(device, row);
-        modbus.addDevice(name, row);
+        protocols.forEach(protocol -> protocol.addDevice(name, row));
         mistakes.stricter().cell(DEVICES, row, () -> reachable(row, device), device);
         if (!name.isEmpty()) {
             devices.put(name, device);
@@ -206,20 +208,36 @@ final class Inventory {
             withUnreadPoints.add(device.name());
             return;
         }
-        boolean wired = modbus.isWired(device.name());
-        if (wired ? modbus.pointsOf(device.name()).containsKey(point.name()) : device.point(point.name()) != null) {
+        WiredColumns wired = protocols.stream()
+                .filter(protocol -> protocol.isWired(device.name()))
+                .findFirst()
+                .orElse(null);
+        if (wired != null
+                ? wired.pointsOf(device.name()).containsKey(point.name())
+                : device.point(point.name()) != null) {
             throw new BadCell(device.name() + " already has a point " + Names.quoted(point.name()));
         }
-        int most = wired ? Limits.WIRED_POINTS : Limits.DEVICE_POINTS;
-        if ((wired ? modbus.pointsOf(device.name()).size() : device.points().size()) == most) {
+        int most = wired != null ? Limits.WIRED_POINTS : Limits.DEVICE_POINTS;
+        if ((wired != null
+                        ? wired.pointsOf(device.name()).size()
+                        : device.points().size())
+                == most) {
             withUnreadPoints.add(device.name());
             throw new BadCell(device.name() + " has more than " + most + " points");
         }
-        if (wired) {
-            modbus.addPoint(device.name(), point, row);
+        if (wired != null) {
+            wired.addPoint(device.name(), point, row);
             return;
         }
         devices.put(device.name(), device.with(point));
+        if (row.has(ObjectRow.OBJECT)) {
+            mistakes.stricter()
+                    .add(
+                            POINTS,
+                            row.line(),
+                            "this point has a " + ObjectRow.OBJECT + ", and " + device.name()
+                                    + " is no BACnet controller");
+        }
         if (row.has("register")) {
             mistakes.stricter()
                     .add(

@@ -18,8 +18,8 @@ import org.rouse.rules.Spelling;
 import org.rouse.site.ModbusLink.Function;
 import org.rouse.site.ModbusLink.Place;
 
-/** Gathers a site's wired equipment from the rows of devices.csv and points.csv, and checks those rows against one another. */
-final class ModbusColumns {
+/** The columns that map a device to Modbus equipment. */
+final class ModbusColumns implements WiredColumns {
     static final String HOST = "modbus_host";
     static final List<String> OF_DEVICES = List.of(
             HOST,
@@ -74,17 +74,17 @@ final class ModbusColumns {
         this.lookalikes = new LookalikeColumns(mistakes.stricter());
     }
 
-    /** Takes every row of devices.csv, since one may be meant as wired and lack its host. */
-    void addDevice(String name, Row row) {
+    @Override
+    public void addDevice(String name, Row row) {
         if (!row.has(HOST)) {
-            if (!row.has("wake_period_s")) {
+            if (!row.has("wake_period_s") && BacnetColumns.OF_DEVICES.stream().noneMatch(row::has)) {
                 lookalikes.checkDevice(row);
             }
             return;
         }
         lookalikes.checkDevice(row);
         Endpoint endpoint = mistakes.cell(DEVICES, row, () -> endpoint(row), NOWHERE);
-        int unit = row.has("modbus_unit") ? mistakes.cell(DEVICES, row, () -> whole(row, "modbus_unit", 0, 255), 1) : 1;
+        int unit = row.has("modbus_unit") ? mistakes.cell(DEVICES, row, () -> row.whole("modbus_unit", 0, 255), 1) : 1;
         setting(row, "modbus_connections", 0, () -> agreedConnections(row, endpoint));
         warnOfBroadcast(row, endpoint, unit);
         wired.put(
@@ -93,12 +93,12 @@ final class ModbusColumns {
                         row,
                         endpoint,
                         unit,
-                        setting(row, "modbus_timeout_s", Duration.ZERO, () -> timeout(row)),
+                        setting(row, "modbus_timeout_s", Duration.ZERO, () -> timeout(row, "modbus_timeout_s")),
                         setting(
                                 row,
                                 "modbus_largest_read",
                                 0,
-                                () -> whole(row, "modbus_largest_read", 1, MOST_REGISTERS_A_READ)),
+                                () -> row.whole("modbus_largest_read", 1, MOST_REGISTERS_A_READ)),
                         setting(
                                 row,
                                 "modbus_write_function",
@@ -108,17 +108,18 @@ final class ModbusColumns {
                         new TreeMap<>()));
     }
 
-    boolean isWired(String device) {
+    @Override
+    public boolean isWired(String device) {
         return wired.containsKey(device);
     }
 
-    /** The points of a wired device that have been added, by name. */
-    Map<String, Point> pointsOf(String device) {
+    @Override
+    public Map<String, Point> pointsOf(String device) {
         return requireNonNull(wired.get(device)).points;
     }
 
-    /** A wrong mapping throws {@link BadCell}, and the point still counts, so that rules are checked against it. */
-    void addPoint(String device, Point point, Row row) {
+    @Override
+    public void addPoint(String device, Point point, Row row) {
         Wired equipment = requireNonNull(wired.get(device));
         equipment.points.put(point.name(), point);
         lookalikes.checkPoint(row, equipment.row);
@@ -139,8 +140,8 @@ final class ModbusColumns {
         equipment.registers.put(point.name(), place);
     }
 
-    /** The device with its points and its link, once both tables have been read. */
-    SiteDevice completed(SiteDevice device) {
+    @Override
+    public SiteDevice completed(SiteDevice device) {
         Wired equipment = wired.get(device.name());
         if (equipment == null) {
             return device;
@@ -166,7 +167,7 @@ final class ModbusColumns {
         return new Endpoint(
                 written.group(1) != null ? written.group(1) : written.group(2),
                 setting(row, "modbus_port", port, () -> {
-                    int own = whole(row, "modbus_port", 1, LAST_PORT);
+                    int own = row.whole("modbus_port", 1, LAST_PORT);
                     if (written.group(3) != null && own != port) {
                         throw row.bad("modbus_port", "is not the port in " + HOST + "; give it once");
                     }
@@ -175,7 +176,7 @@ final class ModbusColumns {
     }
 
     private int agreedConnections(Row row, Endpoint endpoint) {
-        int count = whole(row, "modbus_connections", 1, MOST_CONNECTIONS);
+        int count = row.whole("modbus_connections", 1, MOST_CONNECTIONS);
         Integer earlier = connections.putIfAbsent(endpoint, count);
         if (earlier != null && earlier != count && !endpoint.equals(NOWHERE)) {
             throw row.bad(
@@ -215,19 +216,11 @@ final class ModbusColumns {
         return row.has(column) ? mistakes.stricter().cell(DEVICES, row, reader, usual) : usual;
     }
 
-    private static Duration timeout(Row row) {
-        double seconds = row.decimal("modbus_timeout_s").doubleValue();
+    static Duration timeout(Row row, String column) {
+        double seconds = row.decimal(column).doubleValue();
         if (seconds * 1_000 < SHORTEST_TIMEOUT.toMillis() || seconds > LONGEST_TIMEOUT.toSeconds()) {
-            throw row.bad("modbus_timeout_s", "is not between 0.05 and 5; it is in seconds, not milliseconds");
+            throw row.bad(column, "is not between 0.05 and 5; it is in seconds, not milliseconds");
         }
-        return row.seconds("modbus_timeout_s", LONGEST_TIMEOUT);
-    }
-
-    private static int whole(Row row, String column, int least, int most) {
-        long number = row.whole(column);
-        if (number < least || number > most) {
-            throw row.bad(column, "is not between " + least + " and " + most);
-        }
-        return (int) number;
+        return row.seconds(column, LONGEST_TIMEOUT);
     }
 }

@@ -19,7 +19,8 @@ public record ModbusLink(
         Duration timeout,
         int largestRead,
         int connections,
-        SortedMap<String, Place> registers) {
+        SortedMap<String, Place> registers)
+        implements WiredLink {
     public ModbusLink {
         registers = Collections.unmodifiableSortedMap(new TreeMap<>(registers));
     }

@@ -3,6 +3,7 @@ package org.rouse.site;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Limits;
@@ -71,7 +72,25 @@ public record Point(
         }
     }
 
-    Point within(BigDecimal least, BigDecimal most) {
+    /** The point with the range of the equipment where it gives none itself. Empty if its range or its initial value does not fit. */
+    Optional<Point> narrowedTo(BigDecimal least, BigDecimal most) {
+        BigDecimal low = min == null ? least : min;
+        BigDecimal high = max == null ? most : max;
+        return Optional.of(within(low, high))
+                .filter(narrowed -> low.compareTo(least) >= 0
+                        && high.compareTo(most) <= 0
+                        && (initial == null || narrowed.objectionTo(initial) == null));
+    }
+
+    boolean isSpannedBy(@Nullable BigDecimal tolerance) {
+        return tolerance != null
+                && min != null
+                && max != null
+                && tolerance.signum() > 0
+                && tolerance.compareTo(max.subtract(min)) >= 0;
+    }
+
+    private Point within(BigDecimal least, BigDecimal most) {
         return new Point(name, role, type, least, most, initial, expiry, labels, deadband, momentary);
     }
 

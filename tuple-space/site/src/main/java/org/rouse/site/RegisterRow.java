@@ -1,6 +1,5 @@
 package org.rouse.site;
 
-import static java.util.Objects.requireNonNull;
 import static org.rouse.site.SiteFiles.POINTS;
 
 import java.math.BigDecimal;
@@ -105,18 +104,10 @@ final class RegisterRow {
         }
         BigDecimal least = valueOf(place.format().least, place);
         BigDecimal most = valueOf(place.format().most, place);
-        Point narrowed =
-                point.within(point.min() == null ? least : point.min(), point.max() == null ? most : point.max());
-        BigDecimal min = requireNonNull(narrowed.min());
-        BigDecimal max = requireNonNull(narrowed.max());
-        if (min.compareTo(least) < 0
-                || max.compareTo(most) > 0
-                || (point.initial() != null && narrowed.objectionTo(point.initial()) != null)) {
-            throw new BadCell("its register holds only " + least.toPlainString() + " to " + most.toPlainString()
-                    + "; change min, max or initial, or else data_type or scale");
-        }
-        BigDecimal tolerance = place.writing().tolerance();
-        if (tolerance != null && tolerance.signum() > 0 && tolerance.compareTo(max.subtract(min)) >= 0) {
+        Point narrowed = point.narrowedTo(least, most)
+                .orElseThrow(() -> new BadCell("its register holds only " + least.toPlainString() + " to "
+                        + most.toPlainString() + "; change min, max or initial, or else data_type or scale"));
+        if (narrowed.isSpannedBy(place.writing().tolerance())) {
             mistakes.stricter()
                     .add(
                             POINTS,
@@ -250,7 +241,7 @@ final class RegisterRow {
                         "tolerance",
                         isActuator() && isNumber(),
                         "a point that is not an actuator of numbers",
-                        this::tolerance)
+                        () -> tolerance(row))
                 .orElse(null);
         Address feedback = optional("feedback", isActuator(), "a sensor", () -> feedback(format))
                 .filter(address -> !address.equals(at))
@@ -272,7 +263,7 @@ final class RegisterRow {
         return function;
     }
 
-    private BigDecimal tolerance() {
+    static BigDecimal tolerance(Row row) {
         if (row.decimal("tolerance").signum() < 0) {
             throw row.bad("tolerance", "is below zero");
         }

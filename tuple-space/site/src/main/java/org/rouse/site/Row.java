@@ -76,6 +76,14 @@ public final class Row {
         }
     }
 
+    int whole(String column, int least, int most) {
+        long whole = whole(column);
+        if (whole < least || whole > most) {
+            throw bad(column, "is not between " + least + " and " + most);
+        }
+        return (int) whole;
+    }
+
     /** A number of seconds, from a millisecond to the longest. */
     public Duration seconds(String column, Duration longest) {
         BigDecimal ms = decimal(column).movePointRight(3).setScale(0, RoundingMode.HALF_UP);

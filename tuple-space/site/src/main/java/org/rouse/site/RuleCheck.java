@@ -3,6 +3,7 @@ package org.rouse.site;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
@@ -65,7 +66,7 @@ final class RuleCheck {
     private @Nullable String objectionToBagLine(Line line, String bag) {
         if (bag.equals(Names.CLOCK)) {
             String objection = ClockLines.objectionToDate(line);
-            return objection != null ? objection : objectionToPointLine(line, CLOCK, true);
+            return objection != null ? objection : objectionToPointLine(line, CLOCK, true, point -> false);
         }
         if (line instanceof Line.Seek seek && Names.isHealth(bag)) {
             return HealthLines.objection(seek, inventory);
@@ -81,10 +82,11 @@ final class RuleCheck {
         if (linesByDevice.merge(bag, 1, Integer::sum) == Limits.DEVICE_LINES + 1) {
             return "at most " + Limits.DEVICE_LINES + " lines of a rule may name one device";
         }
-        return objectionToPointLine(line, device.points(), inventory.knowsAllPointsOf(device));
+        return objectionToPointLine(line, device.points(), inventory.knowsAllPointsOf(device), device::relinquishes);
     }
 
-    private @Nullable String objectionToPointLine(Line line, List<Point> points, boolean allPointsKnown) {
+    private @Nullable String objectionToPointLine(
+            Line line, List<Point> points, boolean allPointsKnown, Predicate<Point> relinquishes) {
         String name = pointNamedBy(line);
         if (name == null) {
             return "its tuples are (\"point\", value), with the point's name written out";
@@ -92,7 +94,7 @@ final class RuleCheck {
         for (Point point : points) {
             if (point.name().equals(name)) {
                 return line instanceof Line.Put put
-                        ? objectionToWrite(put, point)
+                        ? objectionToWrite(put, point, relinquishes.test(point))
                         : objectionToSeek((Line.Seek) line, point);
             }
         }
@@ -132,11 +134,11 @@ final class RuleCheck {
                 : null;
     }
 
-    private @Nullable String objectionToWrite(Line.Put line, Point point) {
+    private @Nullable String objectionToWrite(Line.Put line, Point point, boolean relinquishes) {
         if (line.write() != Line.Write.PUT && point.role() != Point.Role.ACTUATOR) {
             return "hold and release are for actuators, and the role of " + point.name() + " is " + point.role();
         }
-        if (line.write() != Line.Write.PUT && point.initial() == null) {
+        if (line.write() != Line.Write.PUT && point.initial() == null && !relinquishes) {
             return "give " + point.name() + " an initial value in points.csv, to fall back to when its holds end";
         }
         return line.write() == Line.Write.RELEASE

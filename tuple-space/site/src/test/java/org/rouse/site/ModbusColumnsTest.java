@@ -19,10 +19,10 @@ class ModbusColumnsTest {
         SiteDevice fan = requireNonNull(load("Drive-3:1502", "x,actuator,number,,Holding\u00A00x10,INT16,0.01,")
                 .device("h/fan"));
 
-        assertThat(fan.modbus())
+        assertThat((ModbusLink) fan.wiring())
                 .extracting(ModbusLink::host, ModbusLink::port, ModbusLink::unit)
                 .containsExactly("drive-3", 1502, 1);
-        assertThat(requireNonNull(fan.modbus()).registers().get("x"))
+        assertThat(requireNonNull((ModbusLink) fan.wiring()).registers().get("x"))
                 .extracting(place -> place.at().number())
                 .isEqualTo(16);
         assertThat(fan.point("x"))
@@ -60,7 +60,8 @@ class ModbusColumnsTest {
                 "data_type,value_offset,byte_order,tolerance,feedback",
                 "float64,-40,DCBA,0.5,input 0x20"));
 
-        ModbusLink link = requireNonNull(requireNonNull(site.device("h/fan")).modbus());
+        ModbusLink link =
+                (ModbusLink) requireNonNull(requireNonNull(site.device("h/fan")).wiring());
         assertThat(link)
                 .extracting(ModbusLink::port, ModbusLink::timeout, ModbusLink::largestRead)
                 .containsExactly(1502, Duration.ofMillis(1500), 16);
@@ -82,7 +83,8 @@ class ModbusColumnsTest {
     @Test
     void theConnectionsOfOneRowCountForEveryUnitOfItsBridge() {
         assertThat(bridge("", "4").devices())
-                .extracting(device -> requireNonNull(device.modbus()).connections())
+                .extracting(
+                        device -> requireNonNull((ModbusLink) device.wiring()).connections())
                 .containsExactly(4, 4);
         assertThatThrownBy(() -> bridge("2", "4")).hasMessageContaining("differs from the 2 of an earlier row");
     }

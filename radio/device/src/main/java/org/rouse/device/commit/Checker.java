@@ -119,7 +119,7 @@ final class Checker {
         } else if (op instanceof Op.Hold hold) {
             // Without a base value the output would stay where it is when the hold ends.
             return point.role() == DevicePoint.Role.ACTUATOR
-                    && !memory.bag().of(op.point()).isEmpty()
+                    && (point.relinquishes() || !memory.bag().of(op.point()).isEmpty())
                     && point.takes(hold.value());
         } else if (op instanceof Op.Release) {
             return point.role() == DevicePoint.Role.ACTUATOR;

@@ -20,8 +20,7 @@ final class ModbusSpecs {
     private ModbusSpecs() {}
 
     static void addIfWired(SiteDevice device, DeviceSpec.Builder spec) {
-        ModbusLink link = device.modbus();
-        if (link == null) {
+        if (!(device.wiring() instanceof ModbusLink link)) {
             return;
         }
         ModbusSpec.Builder modbus = spec.getModbusBuilder()

@@ -144,6 +144,7 @@ public final class PlanCompiler {
                             .toMillis())
                     .setOutOfService(device.outOfService());
             ModbusSpecs.addIfWired(device, spec);
+            BacnetSpecs.addIfWired(device, spec);
             book.fit(spec);
             checkUnitIsMeant(spec);
             claimHardware(spec, namesByHardwareId);

@@ -143,6 +143,10 @@ final class DeviceAlarms {
         String formers = tenure.state().device(device).leased().getFormersList().stream()
                 .map(FormerGateway::getGateway)
                 .collect(Collectors.joining(" or "));
+        if (spec.hasBacnet() && formers.isEmpty()) {
+            return "somebody else commands one of its objects, which the gateway's log names; relinquish that slot or put the object back in service."
+                    + " If the slot is Rouse's own, or the object has none, 'rouse hand-back " + device + "' ends this";
+        }
         return (formers.isEmpty()
                         ? "it is in manual override, or has restarted and lost its commands,"
                         : "its former gateway " + formers

@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -70,7 +71,8 @@ final class DeviceLines {
             return noSuchPoint(device, claim.entry().tuple().get(0));
         }
         PointSpec spec = device.getPoints(point);
-        return spec.getRole() == PointSpec.Role.ACTUATOR && (spec.hasInitial() || claim.releases())
+        return spec.getRole() == PointSpec.Role.ACTUATOR
+                        && (spec.hasInitial() || claim.releases() || Wiring.relinquishes(device, spec.getName()))
                 ? null
                 : "hold and release need an actuator with an initial value to fall back to";
     }

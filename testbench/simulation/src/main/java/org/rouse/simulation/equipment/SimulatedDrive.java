@@ -17,7 +17,7 @@ import org.rouse.simulation.equipment.DrivePoint.Kind;
 import org.rouse.simulation.equipment.DrivePoint.Table;
 
 /** One Modbus unit: its points, how it answers a request, and what a power cut or a person at its panel does to it. */
-public final class SimulatedDrive {
+public final class SimulatedDrive implements SimulatedEquipment {
     private static final int ILLEGAL_FUNCTION = 0x01;
     private static final int ILLEGAL_ADDRESS = 0x02;
     private static final int ILLEGAL_VALUE = 0x03;
@@ -110,11 +110,13 @@ public final class SimulatedDrive {
         }
     }
 
+    @Override
     public double value(String point) {
         return requireNonNull(values.get(point), point);
     }
 
     /** Sets a sensor, the switch for local control, or an output as its panel does. */
+    @Override
     public void set(String point, double value) {
         boolean isOutput = outputs.contains(point);
         if (requireNonNull(values.put(point, value), point) != value && isOutput) {
@@ -122,7 +124,7 @@ public final class SimulatedDrive {
         }
     }
 
-    /** Ailments may overlap, so each beginning needs its own end. */
+    @Override
     public void ail(Ailment ailment, boolean begins) {
         if (begins) {
             ailments.add(ailment);
@@ -132,6 +134,7 @@ public final class SimulatedDrive {
     }
 
     /** A drive forgets its outputs with its power, but for those that nobody could see it forget. */
+    @Override
     public void cutPower(boolean begins) {
         powerCuts += begins ? 1 : -1;
         restarts++;

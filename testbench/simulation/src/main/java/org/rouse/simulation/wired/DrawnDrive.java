@@ -1,12 +1,10 @@
 package org.rouse.simulation.wired;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.equipment.Coding;
 import org.rouse.simulation.equipment.DrivePoint;
@@ -18,20 +16,16 @@ import org.rouse.simulation.equipment.SimulatedDrive.Habits;
 import org.rouse.simulation.equipment.SimulatedDrive.Writes;
 
 /** A random drive, and the rows that tell a site no more of it than its manual says that they must. */
-final class DrawnDrive {
+final class DrawnDrive extends DrawnEquipment {
     static final String DEVICE_COLUMNS =
             "modbus_host,modbus_unit,modbus_timeout_s,modbus_largest_read,modbus_write_function,modbus_connections";
     static final String POINT_COLUMNS = "device,point,role,type,min,max,initial,register,data_type,scale,value_offset,"
             + "word_order,byte_order,tolerance,feedback,write_only,signal";
     static final long SLOW_ANSWER_US = 1_200_000;
 
-    final String name;
     final String host;
     final int unit;
     final Habits habits;
-    final List<DrivePoint> points = new ArrayList<>();
-    /** Of its outputs of numbers. It is near no command, or an ignored write would look like a rounded one. Its booleans begin as false. */
-    final double initial;
 
     private final Dice dice;
     private final boolean isFunctionTold;
@@ -39,8 +33,8 @@ final class DrawnDrive {
 
     /** A slow drive has all its points in one run of registers, since it could not be polled otherwise. */
     DrawnDrive(Dice dice, String name, String host, int unit, boolean isSlow) {
+        super(name);
         this.dice = dice;
-        this.name = name;
         this.host = host;
         this.unit = unit;
         habits = new Habits(
@@ -73,15 +67,6 @@ final class DrawnDrive {
                     Table.DISCRETE,
                     place(Table.DISCRETE, Coding.PLAIN).number()));
         }
-    }
-
-    List<DrivePoint> outputs() {
-        return points.stream().filter(point -> point.kind() == Kind.OUTPUT).toList();
-    }
-
-    @Nullable
-    DrivePoint point(Kind kind) {
-        return points.stream().filter(point -> point.kind() == kind).findFirst().orElse(null);
     }
 
     boolean isSlow() {

@@ -91,8 +91,8 @@ final class PlantClients {
                     .stimulate(new Stimulus(1, 0, PlantRoom.SMOKE, "alarm", Value.of(smokes), List.of()));
             return;
         }
-        DrawnDrive drive = dice.pick(plant.room.drives);
-        plant.sense(drive, plant.room.drives.indexOf(drive) * 10 + dice.between(1, 9));
+        DrawnEquipment drive = dice.pick(plant.room.equipment());
+        plant.sense(drive, plant.room.equipment().indexOf(drive) * 10 + dice.between(1, 9));
         List<String> lines = new ArrayList<>();
         String lasts = dice.chance(0.8) ? " for " + dice.between(1, 8) + "s" : "";
         if (dice.chance(0.15)) {
@@ -101,7 +101,7 @@ final class PlantClients {
         for (DrivePoint point : dice.pick(drive.outputs(), dice.between(1, 3))) {
             lines.add(line(drive.name, point.name(), value(point), lasts));
         }
-        DrawnDrive other = dice.pick(plant.room.drives);
+        DrawnEquipment other = dice.pick(plant.room.equipment());
         if (dice.chance(0.25) && !other.equals(drive)) {
             lines.add(line(other.name, "speed", value(other.outputs().get(0)), lasts));
         }

@@ -9,6 +9,7 @@ import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.equipment.DrivePoint;
+import org.rouse.simulation.equipment.SimulatedController;
 import org.rouse.simulation.equipment.SimulatedDrive.Ailment;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.wired.PlantHistory.Trouble;
@@ -34,11 +35,23 @@ final class PlantFaults {
     void plan() {
         for (int left = dice.pick(List.of(0, 1, 1, 2, 2, 3, 4, 6)); left > 0; left--) {
             count++;
-            DrawnDrive drive = dice.pick(plant.room.drives);
+            DrawnEquipment drive = dice.pick(plant.room.equipment());
             switch (dice.between(0, 11)) {
                 case 0, 1, 2 -> ailment(drive);
-                case 3, 4 -> powerCut(drive);
-                case 5, 6 -> panel(drive);
+                case 3, 4 -> {
+                    if (drive instanceof DrawnDrive unit) {
+                        powerCut(unit);
+                    } else {
+                        restart(drive);
+                    }
+                }
+                case 5, 6 -> {
+                    if (drive instanceof DrawnDrive unit) {
+                        panel(unit);
+                    } else {
+                        outrank((DrawnController) drive);
+                    }
+                }
                 case 7 ->
                     strike(Kind.HUNG_DISK, null, "the gateway's disk hangs", plant.site.disk(PlantRoom.GATEWAY)::hang);
                 case 8, 9 -> node(Target.GATEWAY, PlantRoom.GATEWAY);
@@ -48,15 +61,15 @@ final class PlantFaults {
         }
     }
 
-    private void ailment(DrawnDrive drive) {
+    private void ailment(DrawnEquipment drive) {
         Ailment ailment = dice.pick(List.of(Ailment.values()));
         Kind kind = ailment == Ailment.IGNORES_WRITES ? Kind.INTERFERENCE : Kind.OUTAGE;
         Trouble trouble = strike(kind, drive.name, drive.name + " " + ailment, begins -> plant.drive(drive)
                 .ail(ailment, begins));
         // A unit that answers late keeps its whole line waiting, past the time-out of the requests behind it.
-        if (ailment == Ailment.LATE) {
+        if (ailment == Ailment.LATE && drive instanceof DrawnDrive unit) {
             plant.room.drives.stream()
-                    .filter(other -> other.host.equals(drive.host) && !other.equals(drive))
+                    .filter(other -> other.host.equals(unit.host) && !other.equals(drive))
                     .forEach(other -> plant.history.troubles.add(
                             new Trouble(Kind.OUTAGE, other.name, trouble.fromUs(), trouble.toUs())));
         }
@@ -94,6 +107,24 @@ final class PlantFaults {
         });
     }
 
+    /** A controller that has lost its slots is written again, and shows no override. */
+    private void restart(DrawnEquipment controller) {
+        Trouble cut = strike(
+                Kind.OUTAGE, controller.name, controller.name + " loses power", plant.drive(controller)::cutPower);
+        plant.history.troubles.add(
+                new Trouble(Kind.OUTAGE, controller.name, cut.toUs(), cut.toUs() + SimulatedController.BOOT_US));
+    }
+
+    private void outrank(DrawnController controller) {
+        int slot = dice.pick(List.of(1, 2, SimulatedController.OPERATOR_SLOT, SimulatedController.OPERATOR_SLOT));
+        Double value = 10.0 + 20 * dice.between(0, 4);
+        strike(
+                Kind.INTERFERENCE,
+                controller.name,
+                "somebody has slot " + slot + " of " + controller.name,
+                begins -> plant.controller(controller).command("speed", slot, begins ? value : null));
+    }
+
     private void node(Target target, String name) {
         Action action = dice.pick(List.of(Action.KILL, Action.KILL, Action.PAUSE, Action.ISOLATE));
         strike(Kind.OUTAGE, null, name + " " + action, begins -> plant.site
@@ -101,8 +132,8 @@ final class PlantFaults {
                 .fault(target, name, action, begins));
     }
 
-    private void rarity(DrawnDrive drive) {
-        if (dice.chance(0.5)) {
+    private void rarity(DrawnEquipment equipment) {
+        if (dice.chance(0.5) && equipment instanceof DrawnDrive drive) {
             long atUs = moment();
             strike(
                     new Trouble(Kind.OUTAGE, null, atUs, atUs),

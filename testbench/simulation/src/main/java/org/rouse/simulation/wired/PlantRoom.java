@@ -6,13 +6,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.equipment.DrivePoint;
 import org.rouse.simulation.equipment.SimulatedBridge;
 import org.rouse.simulation.equipment.SimulatedBridge.Absence;
 import org.rouse.site.SiteFiles;
 
-/** A random site of one cell: drives behind one or two bridges, and on the radio a damper and a smoke detector. */
+/** A random site of one cell: drives behind one or two bridges or else BACnet controllers, and on the radio a damper and a smoke detector. */
 final class PlantRoom {
     static final String BUILDING = "b";
     static final String GATEWAY = "b/gw";
@@ -27,12 +29,28 @@ final class PlantRoom {
     /** Units that the site lists and that never answer. */
     final List<DrawnDrive> dead = new ArrayList<>();
 
+    final List<DrawnController> controllers = new ArrayList<>();
+
     final int coordinators;
     private final boolean hasBackup;
 
-    PlantRoom(Dice dice) {
+    PlantRoom(Dice dice, WiredSoak.Bus bus) {
         coordinators = dice.chance(0.15) ? 3 : 1;
         hasBackup = dice.chance(0.2);
+        if (bus == WiredSoak.Bus.BACNET) {
+            IntStream.rangeClosed(1, dice.between(1, 3))
+                    .forEach(number -> controllers.add(new DrawnController(dice, number)));
+        } else {
+            drawDrives(dice);
+        }
+    }
+
+    List<DrawnEquipment> equipment() {
+        return Stream.<DrawnEquipment>concat(drives.stream(), controllers.stream())
+                .toList();
+    }
+
+    private void drawDrives(Dice dice) {
         for (int count = dice.chance(0.25) ? 2 : 1; count > 0; count--) {
             String host = "bridge-" + count;
             bridges.put(
@@ -71,9 +89,10 @@ final class PlantRoom {
     }
 
     SiteFiles files() {
-        StringBuilder devices =
-                new StringBuilder("device,gateway,wake_period_s,on_demand," + DrawnDrive.DEVICE_COLUMNS + "\n");
-        StringBuilder points = new StringBuilder(DrawnDrive.POINT_COLUMNS + "\n");
+        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,"
+                + (controllers.isEmpty() ? DrawnDrive.DEVICE_COLUMNS : DrawnController.DEVICE_COLUMNS) + "\n");
+        StringBuilder points = new StringBuilder(
+                (controllers.isEmpty() ? DrawnDrive.POINT_COLUMNS : DrawnController.POINT_COLUMNS) + "\n");
         devices.append(DAMPER + "," + GATEWAY + ",1,yes\n" + SMOKE + "," + GATEWAY + ",1,yes\n");
         points.append(DAMPER + ",position,actuator,number,0,100,0\n" + SMOKE + ",alarm,sensor,boolean,,,no\n");
         for (List<DrawnDrive> some : List.of(drives, dead)) {
@@ -84,6 +103,10 @@ final class PlantRoom {
                     points.append(drive.row(point)).append('\n');
                 }
             }
+        }
+        for (DrawnController controller : controllers) {
+            devices.append(controller.name + "," + GATEWAY + ",,," + controller.deviceCells() + "\n");
+            points.append(controller.pointRows());
         }
         return SiteFiles.of(Map.of(
                 "gateways.csv",

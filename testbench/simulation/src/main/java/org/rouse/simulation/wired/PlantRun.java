@@ -26,7 +26,9 @@ import org.rouse.record.Recorder;
 import org.rouse.simulation.WiredCampus;
 import org.rouse.simulation.equipment.DrivePoint;
 import org.rouse.simulation.equipment.SimulatedBridge;
+import org.rouse.simulation.equipment.SimulatedController;
 import org.rouse.simulation.equipment.SimulatedDrive;
+import org.rouse.simulation.equipment.SimulatedEquipment;
 import org.rouse.simulation.wired.PlantHistory.Move;
 import org.rouse.simulation.wired.PlantHistory.PointName;
 import org.rouse.simulation.wired.PlantHistory.Write;
@@ -47,7 +49,7 @@ final class PlantRun implements Recorder {
     int commits;
     int aborts;
 
-    private final Map<String, SimulatedDrive> drives = new HashMap<>();
+    private final Map<String, SimulatedEquipment> drives = new HashMap<>();
     private final Set<String> decided = new HashSet<>();
     /** Since when a person has had each point, until the gateway has read that. The point of local control stands for its whole drive. */
     private final Map<PointName, Long> unseenSinceUs = new HashMap<>();
@@ -65,18 +67,36 @@ final class PlantRun implements Recorder {
             drives.put(drawn.name, drive);
             story.add(drawn.name + ": " + drawn.habits + " behind " + room.bridges.get(drawn.host));
             requireNonNull(bridges.get(drawn.host)).attach(drawn.unit, drive);
-            drawn.outputs()
-                    .forEach(point -> history.outputs.add(new PlantHistory.Output(
-                            new PointName(drawn.name, point.name()),
-                            point.isBoolean() ? 0 : drawn.initial,
-                            DrawnDrive.slack(point),
-                            room.writeUs(drawn))));
+            addOutputs(drawn, room.writeUs(drawn));
         }
         history.outputs.add(new PlantHistory.Output(new PointName(PlantRoom.DAMPER, "position"), 0, 0, RADIO_WRITE_US));
         site = new WiredCampus(clock, room.files(), bridges, seed, room.coordinators, this, this::decided);
+        room.controllers.forEach(drawn -> install(drawn, random.split()));
     }
 
-    SimulatedDrive drive(DrawnDrive drawn) {
+    private void install(DrawnController drawn, SplittableRandom random) {
+        SimulatedController controller = new SimulatedController(
+                clock, random, drawn.device, drawn.objects, drawn.habits, new Watch(drawn.name));
+        drives.put(drawn.name, controller);
+        story.add(drawn.name + ": " + drawn.habits + " at " + drawn.address);
+        site.bacnet().attach(drawn.address, controller);
+        addOutputs(drawn, drawn.writeUs());
+    }
+
+    private void addOutputs(DrawnEquipment drawn, long writeUs) {
+        drawn.outputs()
+                .forEach(point -> history.outputs.add(new PlantHistory.Output(
+                        new PointName(drawn.name, point.name()),
+                        point.isBoolean() ? 0 : drawn.initial,
+                        DrawnDrive.slack(point),
+                        writeUs)));
+    }
+
+    SimulatedController controller(DrawnController drawn) {
+        return (SimulatedController) drive(drawn);
+    }
+
+    SimulatedEquipment drive(DrawnEquipment drawn) {
         return requireNonNull(drives.get(drawn.name));
     }
 
@@ -95,7 +115,7 @@ final class PlantRun implements Recorder {
                 .thenAccept(reply -> clock.execute(() -> then.accept(reply)));
     }
 
-    void sense(DrawnDrive drawn, double load) {
+    void sense(DrawnEquipment drawn, double load) {
         drive(drawn).set("load", load);
         history.sensed
                 .computeIfAbsent(new PointName(drawn.name, "load"), first -> new HashSet<>())

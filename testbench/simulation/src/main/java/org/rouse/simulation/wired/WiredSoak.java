@@ -25,16 +25,24 @@ public final class WiredSoak {
 
     private static final long LONGEST_CALM_US = 90 * SECOND_US;
 
+    /** What a room's equipment speaks. */
+    public enum Bus {
+        MODBUS,
+        BACNET
+    }
+
     private WiredSoak() {}
 
     /** With a folder, it also writes the site there, and the story of the run with its findings. */
-    public static Soak.Verdict run(long seed, @Nullable Path out) {
+    public static Soak.Verdict run(Bus bus, long seed, @Nullable Path out) {
         return Soak.caught(seed, () -> {
             Dice dice = new Dice(seed);
-            PlantRun plant = new PlantRun(new PlantRoom(dice.split()), seed);
+            PlantRun plant = new PlantRun(new PlantRoom(dice.split(), bus), seed);
             try {
                 int faults = play(plant, dice);
                 List<String> findings = PlantJudge.findings(plant.history);
+                plant.room.controllers.forEach(
+                        drawn -> findings.addAll(SlotJudge.findings(plant.history, drawn, plant.controller(drawn))));
                 plant.story.addAll(findings);
                 return new Soak.Verdict(seed, findings, plant.commits, plant.aborts, faults);
             } finally {
@@ -46,10 +54,12 @@ public final class WiredSoak {
     }
 
     private static int play(PlantRun plant, Dice dice) {
-        plant.room.drives.forEach(drive -> plant.sense(drive, 0));
+        plant.room.equipment().forEach(drive -> plant.sense(drive, 0));
         plant.site.start();
         long startUs = plant.clock.nowUs();
         plant.history.troubles.add(new Trouble(Trouble.Kind.OUTAGE, null, 0, startUs + JOINING_US));
+        plant.room.controllers.forEach(drawn -> plant.history.troubles.add(
+                new Trouble(Trouble.Kind.OUTAGE, drawn.name, 0, startUs + JOINING_US + drawn.learningUs())));
         PlantClients clients = new PlantClients(plant, dice.split());
         long busyUntilUs = startUs + QUIET_US + BUSY_US;
         PlantFaults faults = new PlantFaults(plant, dice.split(), clients.plan(startUs + QUIET_US, busyUntilUs));

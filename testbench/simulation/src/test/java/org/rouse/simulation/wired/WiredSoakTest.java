@@ -19,12 +19,22 @@ class WiredSoakTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 51, 101, 151, 201, 251})
     void theOutputsOfRandomPlantRoomsFollowTheirCommits(long from) {
+        play(WiredSoak.Bus.MODBUS, from, "--wired");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 51, 101})
+    void theOutputsOfRandomBacnetControllersFollowTheirCommits(long from) {
+        play(WiredSoak.Bus.BACNET, from, "--bacnet");
+    }
+
+    private static void play(WiredSoak.Bus bus, long from, String option) {
         List<Soak.Verdict> verdicts = LongStream.range(from, from + SEEDS_A_BATCH)
-                .mapToObj(seed -> WiredSoak.run(seed, null))
+                .mapToObj(seed -> WiredSoak.run(bus, seed, null))
                 .toList();
 
         assertThat(verdicts)
-                .as("replay one with: rouse soak --wired --from SEED --out DIR")
+                .as("replay one with: rouse soak %s --from SEED --out DIR", option)
                 .allMatch(Soak.Verdict::passed);
         assertThat(verdicts.stream().mapToLong(Soak.Verdict::commits).sum()).isGreaterThan(5 * SEEDS_A_BATCH);
         assertThat(verdicts.stream().mapToLong(Soak.Verdict::faults).sum()).isGreaterThan(SEEDS_A_BATCH);
@@ -32,8 +42,8 @@ class WiredSoakTest {
 
     @Test
     void oneSeedTellsOneStory(@TempDir Path first, @TempDir Path second) throws IOException {
-        WiredSoak.run(3, first);
-        WiredSoak.run(3, second);
+        WiredSoak.run(WiredSoak.Bus.MODBUS, 3, first);
+        WiredSoak.run(WiredSoak.Bus.MODBUS, 3, second);
 
         assertThat(Files.readAllLines(first.resolve("story.txt")))
                 .anyMatch(line -> line.contains("is written"))

@@ -56,6 +56,9 @@ public final class GatewayCommand implements Callable<Integer> {
     private Path data;
 
     @Mixin
+    private BacnetOptions bacnet;
+
+    @Mixin
     private ProtocolOption protocol;
 
     @Mixin
@@ -65,7 +68,8 @@ public final class GatewayCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterFile file = ClusterFile.read(cluster);
         GatewayShell shell = GatewayShell.start(
-                new GatewayShell.Settings(credentials, file.addresses(), radios(), protocol.protocol(), data),
+                new GatewayShell.Settings(
+                        credentials, file.addresses(), radios(), protocol.protocol(), data, bacnet.access()),
                 new Threads(UnaryOperator.identity()));
         output.result(Map.of("gateways", shell.names()), () -> "running " + String.join(", ", shell.names()));
         ClusterWatch.follow(cluster, file, newer -> shell.setCoordinators(newer.addresses()));

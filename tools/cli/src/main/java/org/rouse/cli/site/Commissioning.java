@@ -18,7 +18,7 @@ import org.rouse.wire.HardwareId;
 record Commissioning(List<String> devices, List<String> gateways) {
     static Commissioning of(@Nullable Site before, Site after, RouseClient client) throws IOException {
         List<SiteDevice> unsure = after.devices().stream()
-                .filter(device -> device.modbus() == null && !staysAsItIs(before, device))
+                .filter(device -> device.wiring() == null && !staysAsItIs(before, device))
                 .toList();
         // Only the cluster knows the id of a device that has been replaced.
         Set<List<String>> installed = new HashSet<>();
@@ -43,7 +43,7 @@ record Commissioning(List<String> devices, List<String> gateways) {
     private static boolean staysAsItIs(@Nullable Site before, SiteDevice device) {
         SiteDevice was = before == null ? null : before.device(device.name());
         return was != null
-                && was.modbus() == null
+                && was.wiring() == null
                 && was.cell().equals(device.cell())
                 && Objects.equals(was.hardwareId(), device.hardwareId());
     }

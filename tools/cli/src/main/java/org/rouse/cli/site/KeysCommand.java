@@ -99,7 +99,7 @@ public final class KeysCommand implements Callable<Integer> {
 
     private static List<Unit> listedIn(Path folder) {
         return SiteLoader.load(SiteFiles.read(folder)).devices().stream()
-                .filter(device -> device.modbus() == null)
+                .filter(device -> device.wiring() == null)
                 .map(device -> new Unit(
                         device.name(),
                         device.cell(),
