@@ -1,6 +1,7 @@
 package org.rouse.coordinator.peers;
 
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.HubCursor;
 import org.rouse.coordinator.proto.HubNews;
+import org.rouse.coordinator.proto.Lead;
 
 /** The heartbeats that a {@link HeartbeatHub} has passed on. Each stands for as long as that hub answers. Any thread may read them. */
 final class Hearsay {
@@ -30,13 +32,17 @@ final class Hearsay {
     }
 
     void take(HubNews news, long nowUs) {
+        if (news.getCursor().getLife() != cursor.getLife() && news.getSince() > 0) {
+            // It answers a question from before another hub was heard, and amends what that one may have replaced.
+            return;
+        }
         cursor = news.getCursor();
         long life = cursor.getLife();
         answeredUsByLife.put(life, nowUs);
         answeredUsByLife.values().removeIf(atUs -> nowUs - atUs >= STANDS_US);
         for (HubNews.Item item : news.getItemsList()) {
             if (item.hasHeartbeat()) {
-                byNode.put(item.getNode(), new Told(item.getHeartbeat(), life));
+                byNode.put(item.getNode(), new Told(item.getAmendsLeads() ? amended(item) : item.getHeartbeat(), life));
             } else {
                 // A new hub may only have yet to hear the node.
                 byNode.computeIfPresent(item.getNode(), (node, told) -> told.hubsLife == life ? null : told);
@@ -57,6 +63,20 @@ final class Hearsay {
                 action.accept(node, beat);
             }
         }
+    }
+
+    private Heartbeat amended(HubNews.Item item) {
+        Told before = byNode.get(item.getNode());
+        Map<String, Lead> leads = new TreeMap<>();
+        if (before != null) {
+            before.heartbeat.getLeadsList().forEach(lead -> leads.put(lead.getGroup(), lead));
+        }
+        item.getHeartbeat().getLeadsList().forEach(lead -> leads.put(lead.getGroup(), lead));
+        leads.values().removeIf(lead -> lead.getTerm() == 0);
+        return item.getHeartbeat().toBuilder()
+                .clearLeads()
+                .addAllLeads(leads.values())
+                .build();
     }
 
     private long answeredUs(long life) {

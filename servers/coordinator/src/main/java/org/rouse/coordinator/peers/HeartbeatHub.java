@@ -1,13 +1,16 @@
 package org.rouse.coordinator.peers;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.HubCursor;
 import org.rouse.coordinator.proto.HubNews;
+import org.rouse.coordinator.proto.Lead;
 
 /**
  * What the catalog's leader, which hears every coordinator, tells each of the rest. It tells only what has changed since it was last
@@ -19,8 +22,8 @@ final class HeartbeatHub {
 
     private final String self;
     private final long life;
-    private final NavigableMap<Long, HubNews.Item> bySerial = new TreeMap<>();
-    private final Map<String, Long> serials = new HashMap<>();
+    private final NavigableMap<Long, NodeNews> bySerial = new TreeMap<>();
+    private final Map<String, NodeNews> byNode = new HashMap<>();
     private long serial;
 
     /** {@code life} must differ at each start. */
@@ -32,7 +35,7 @@ final class HeartbeatHub {
     /** Takes the heartbeats of all the nodes that are heard at first hand. */
     void follow(Map<String, Heartbeat> up) {
         up.forEach((node, beat) -> note(HubNews.Item.newBuilder().setNode(node).setHeartbeat(steady(node, beat))));
-        for (String node : List.copyOf(serials.keySet())) {
+        for (String node : List.copyOf(byNode.keySet())) {
             if (!up.containsKey(node)) {
                 note(HubNews.Item.newBuilder().setNode(node));
             }
@@ -40,20 +43,21 @@ final class HeartbeatHub {
     }
 
     HubNews after(HubCursor known) {
-        return HubNews.newBuilder()
-                .setCursor(HubCursor.newBuilder().setLife(life).setSerial(serial))
-                .addAllItems(bySerial.tailMap(known.getLife() == life ? known.getSerial() : 0, false)
-                        .values())
-                .build();
+        long since = known.getLife() == life ? known.getSerial() : 0;
+        HubNews.Builder news = HubNews.newBuilder()
+                .setSince(since)
+                .setCursor(HubCursor.newBuilder().setLife(life).setSerial(serial));
+        bySerial.tailMap(since, false).values().forEach(node -> news.addItems(node.since(since)));
+        return news.build();
     }
 
     private void note(HubNews.Item.Builder builder) {
         HubNews.Item item = builder.build();
-        long before = serials.getOrDefault(item.getNode(), 0L);
-        if (!item.equals(bySerial.get(before))) {
-            bySerial.remove(before);
-            bySerial.put(++serial, item);
-            serials.put(item.getNode(), serial);
+        NodeNews node = byNode.computeIfAbsent(item.getNode(), first -> new NodeNews());
+        if (!item.equals(node.whole)) {
+            bySerial.remove(node.changedIn);
+            node.change(item, ++serial);
+            bySerial.put(serial, node);
         }
     }
 
@@ -65,8 +69,48 @@ final class HeartbeatHub {
                 .clearLagging()
                 .clearBusy()
                 .clearWaitAsHeirUs()
+                .clearMeanWaitMs()
                 .setDiskFreeMib(beat.getDiskFreeMib() / stepMib * stepMib);
         steady.getLeadsBuilderList().forEach(lead -> lead.clearLoad().clearSettledIn());
         return node.equals(self) ? steady : steady.clearDirectoryVersion().clearBuildings();
+    }
+
+    /** One node's heartbeat, and when each of its leads changed. A data centre's node has hundreds, of which some change all the time. */
+    private static final class NodeNews {
+        private final Map<String, Lead> leads = new TreeMap<>();
+        private final Map<String, Long> leadChangedIn = new HashMap<>();
+        HubNews.Item whole = HubNews.Item.getDefaultInstance();
+        long changedIn;
+        private long cameUpIn;
+
+        void change(HubNews.Item item, long serial) {
+            cameUpIn = whole.hasHeartbeat() ? cameUpIn : serial;
+            whole = item;
+            changedIn = serial;
+            Set<String> ended = new HashSet<>(leads.keySet());
+            for (Lead lead : item.getHeartbeat().getLeadsList()) {
+                ended.remove(lead.getGroup());
+                note(lead);
+            }
+            ended.forEach(group -> note(Lead.newBuilder().setGroup(group).build()));
+        }
+
+        HubNews.Item since(long serial) {
+            if (serial < cameUpIn || !whole.hasHeartbeat()) {
+                return whole;
+            }
+            HubNews.Item.Builder item = whole.toBuilder().setAmendsLeads(true);
+            Heartbeat.Builder beat = item.getHeartbeatBuilder().clearLeads();
+            leads.values().stream()
+                    .filter(lead -> leadChangedIn.getOrDefault(lead.getGroup(), 0L) > serial)
+                    .forEach(beat::addLeads);
+            return item.build();
+        }
+
+        private void note(Lead lead) {
+            if (!lead.equals(leads.put(lead.getGroup(), lead))) {
+                leadChangedIn.put(lead.getGroup(), changedIn);
+            }
+        }
     }
 }
