@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.platform.Loop;
@@ -93,8 +94,11 @@ public final class Air {
 
     public void send(OutgoingFrame frame, Sent sent) {
         used((double) frame.hops() * timing.hopUs(frame.sizeBytes()));
-        List<Long> hardwareIds = frame.peers.stream().map(Peer::hardwareId).toList();
-        frame.peers.forEach(peer -> peer.spoken.sent());
+        List<Long> hardwareIds = new ArrayList<>(frame.peers.size());
+        for (Peer peer : frame.peers) {
+            hardwareIds.add(peer.hardwareId());
+            peer.spoken.sent();
+        }
         hand(
                 link.seal(epoch, frame.packer, frame::hardwareIdAt),
                 hardwareIds,

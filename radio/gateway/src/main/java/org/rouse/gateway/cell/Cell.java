@@ -1,15 +1,17 @@
 package org.rouse.gateway.cell;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.shards.Session;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
@@ -44,11 +46,12 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final Air air;
     private final RadioPolicy policy;
 
-    private final Map<Integer, Peer> byAddress = new TreeMap<>();
+    private final Set<Peer> peers = new TreeSet<>(Comparator.comparingInt(Peer::address));
+    private final Map<Integer, Peer> byAddress = new HashMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
     private final GatewayStalls stalls = new GatewayStalls();
     private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
-    private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
+    private final JoinTurns joinTurns = new JoinTurns(peers);
 
     /**
      * Each device's newest frame while this gateway did not serve it. So a backup starts out knowing the hops, and has the
@@ -155,15 +158,13 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void opened(Session session, Roster roster) {
-        for (Peer peer : byAddress.values()) {
+        for (Peer peer : peers) {
             if (session.equals(peer.session)) {
                 peer.session = null;
             }
         }
         for (Member member : roster.getMembersList()) {
-            Peer peer = byAddress.computeIfAbsent(
-                    member.getSpec().getAddress(),
-                    address -> new Peer(member.getSpec(), new PathEstimate(usualPath, air.timing())));
+            Peer peer = byAddress.computeIfAbsent(member.getSpec().getAddress(), address -> newPeer(member.getSpec()));
             byHardwareId.put(peer.hardwareId(), peer);
             peer.session = session;
             peer.ofSafetyRule = roster.getUrgentList().contains(peer.address());
@@ -200,7 +201,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void stoodBy(Session session) {
-        boolean served = epoch != 0 || byAddress.values().stream().anyMatch(peer -> peer.session != null);
+        boolean served = epoch != 0 || peers.stream().anyMatch(peer -> peer.session != null);
         if (session.building().equals(keeper)) {
             epoch = 0;
         }
@@ -211,7 +212,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void lost(Session session) {
-        for (Peer peer : byAddress.values()) {
+        for (Peer peer : peers) {
             if (session.equals(peer.session)) {
                 peer.session = null;
                 peer.parts.clear();
@@ -252,6 +253,13 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         air.callSent(ticket, left, tookUs);
     }
 
+    private Peer newPeer(DeviceSpec spec) {
+        Peer peer = new Peer(spec, new PathEstimate(usualPath, air.timing()));
+        peer.place = peers.size();
+        peers.add(peer);
+        return peer;
+    }
+
     private void take(Peer peer, GatewayLink.Received received, int hops) {
         long nowUs = loop.nowUs();
         endJam(nowUs);
@@ -277,7 +285,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     /** While nobody was heard, the fault may have been the gateway's own. */
     private void endJam(long nowUs) {
         if (nowUs - heardUs > SHORTEST_JAM_US) {
-            for (Peer other : byAddress.values()) {
+            for (Peer other : peers) {
                 if (other.silence().resumesAfter(nowUs - heardUs, nowUs)) {
                     policy.changed(other);
                 }
@@ -312,7 +320,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     private void review() {
-        for (Peer peer : byAddress.values()) {
+        for (Peer peer : peers) {
             peer.onAir = epoch != 0;
             peer.stamps.servedIn(epoch);
             peer.offerClockAheadUs = OfferClock.aheadUs(firstEpoch);

@@ -1,8 +1,7 @@
 package org.rouse.gateway.cell;
 
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.rouse.messages.proto.Start;
 import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Downlink;
@@ -17,7 +16,7 @@ public final class OutgoingFrame {
     private static final int LEAST_USEFUL_BYTES = 12;
 
     DownlinkPacker packer;
-    final Set<Peer> peers = new LinkedHashSet<>();
+    final List<Peer> peers = new ArrayList<>();
     private final int limitBytes;
     private final long nowUs;
     private int hops;
@@ -60,7 +59,9 @@ public final class OutgoingFrame {
 
     /** Makes the frame one for this device, which then takes its items for everyone. */
     public void reach(Peer peer) {
-        peers.add(peer);
+        if (!peers.contains(peer)) {
+            peers.add(peer);
+        }
         hops = Math.max(hops, peer.path().hops());
     }
 
@@ -100,7 +101,7 @@ public final class OutgoingFrame {
 
     /** The device will try a bare outcome on its lowest lock, and on the sample that it offered with that. */
     private static boolean mayGoBare(Peer peer, Part part, boolean logged) {
-        for (Part lower : peer.parts.headMap(part.number()).values()) {
+        for (Part lower : peer.parts.below(part.number())) {
             if (!lower.isOutcome()) {
                 return false;
             }
@@ -116,10 +117,11 @@ public final class OutgoingFrame {
     }
 
     long hardwareIdAt(int address) {
-        return peers.stream()
-                .filter(peer -> peer.address() == address)
-                .findFirst()
-                .orElseThrow()
-                .hardwareId();
+        for (Peer peer : peers) {
+            if (peer.address() == address) {
+                return peer.hardwareId();
+            }
+        }
+        throw new IllegalArgumentException("the frame is for no device at " + address);
     }
 }

@@ -37,6 +37,9 @@ public final class Part {
         RELEASING
     }
 
+    /** What the cell's policy keeps about a part, for as long as that lasts. */
+    public interface Notes {}
+
     /** What the gateway knows of the device's lock, from least to most. */
     private enum Lock {
         NONE,
@@ -73,6 +76,7 @@ public final class Part {
     private boolean opsKnown;
 
     private @Nullable Value value;
+    private @Nullable Notes notes;
 
     /** When its stage started, if its commit has said so. */
     @Nullable
@@ -94,6 +98,14 @@ public final class Part {
 
     public long number() {
         return number;
+    }
+
+    public @Nullable Notes notes() {
+        return notes;
+    }
+
+    public void setNotes(Notes newNotes) {
+        notes = newNotes;
     }
 
     public Stage stage() {
@@ -267,7 +279,10 @@ public final class Part {
         // A number that the log never had may come again for another part.
         ops = newOps;
         pieces = List.of();
-        mayMove = ops.isEmpty() || ops.stream().anyMatch(op -> op.writes() && !(op instanceof Op.GetEvent));
+        mayMove = ops.isEmpty();
+        for (Op op : ops) {
+            mayMove |= op.writes() && !(op instanceof Op.GetEvent);
+        }
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
             return true;
         }

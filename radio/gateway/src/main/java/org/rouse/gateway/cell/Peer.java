@@ -1,14 +1,14 @@
 package org.rouse.gateway.cell;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.shards.Session;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Start;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
@@ -32,10 +32,11 @@ public final class Peer {
     private static final long FIRST_RETRY_PAUSE_US = 15_000;
     private static final long LONGEST_RETRY_PAUSE_US = 500_000;
 
-    final TreeMap<Long, Part> parts = new TreeMap<>();
+    final PartBook parts = new PartBook();
     final UnloggedSamples samples = new UnloggedSamples();
     final Joining joining = new Joining();
     final ShortNumbers.Sender numbers = new ShortNumbers.Sender();
+    int place;
     int incarnation;
 
     /** The older incarnation in which the device was last heard, or zero. */
@@ -103,18 +104,27 @@ public final class Peer {
     private final Silence silence = new Silence();
     private Windows windows;
     private DeviceSpec spec;
+    private final int address;
+    private boolean hearsCalls;
     private List<Downlink> reply = List.of();
     private int replyItemsPacked;
 
     Peer(DeviceSpec spec, PathEstimate path) {
         this.spec = spec;
         this.path = path;
+        this.address = spec.getAddress();
+        this.hearsCalls = spec.getOnDemand();
         this.hardwareId = Units.hardwareId(spec);
         this.windows = new Windows(spec.getWakePeriodMs() * 1_000L, path);
     }
 
     public int address() {
-        return spec.getAddress();
+        return address;
+    }
+
+    /** How many devices its cell knew of before this one. */
+    public int place() {
+        return place;
     }
 
     public long hardwareId() {
@@ -126,7 +136,16 @@ public final class Peer {
     }
 
     public boolean hearsCalls() {
-        return spec.getOnDemand();
+        return hearsCalls;
+    }
+
+    public boolean has(PointSpec.Role role) {
+        for (int point = 0; point < spec.getPointsCount(); point++) {
+            if (spec.getPoints(point).getRole() == role) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a {@code safety} rule names it. */
@@ -164,9 +183,13 @@ public final class Peer {
         return onAir && session != null;
     }
 
-    /** In the order of their numbers. */
-    public Collection<Part> parts() {
-        return parts.values();
+    /** In the order of their numbers. The caller must not write to the array, which later changes leave as it is. */
+    public Part[] parts() {
+        return parts.all();
+    }
+
+    public boolean hasPart(Predicate<Part> wanted) {
+        return isAny(parts.all(), wanted);
     }
 
     public @Nullable Part part(long number) {
@@ -175,13 +198,12 @@ public final class Peer {
 
     /** A device gathers the pieces of one item at a time, so later large parts wait for the first. */
     public boolean maySend(Part part) {
-        return !part.isLarge() || parts.headMap(part.number()).values().stream().noneMatch(Part::isLarge);
+        return !part.isLarge() || !isAny(parts.below(part.number()), Part::isLarge);
     }
 
     /** When a part that was answered "retry" is worth asking again. It most likely waits for a lower one. */
     public long retryUs(Part part, long nowUs) {
-        boolean followsAsked = parts.headMap(part.number()).values().stream()
-                .anyMatch(earlier -> earlier.stage() == Part.Stage.ASKING);
+        boolean followsAsked = isAny(parts.below(part.number()), earlier -> earlier.stage() == Part.Stage.ASKING);
         long pauseUs = Math.min(FIRST_RETRY_PAUSE_US + (nowUs - part.sinceUs()) / 4, LONGEST_RETRY_PAUSE_US);
         return followsAsked ? nowUs : nowUs + pauseUs;
     }
@@ -189,7 +211,7 @@ public final class Peer {
     /** The release has been sent often enough. */
     public void released(Part part) {
         if (part.stage() == Part.Stage.RELEASING) {
-            parts.remove(part.number(), part);
+            parts.remove(part);
         }
     }
 
@@ -283,7 +305,7 @@ public final class Peer {
     /** The earliest time at which a frame may find it listening without a call. */
     public long nextListensUs(long nowUs) {
         long soughtSinceUs = isProbed(nowUs) ? probedSinceUs : nowUs;
-        for (Part part : parts.values()) {
+        for (Part part : parts.all()) {
             soughtSinceUs = Math.min(soughtSinceUs, part.sinceUs());
         }
         return windows.nextUs(nowUs, soughtSinceUs);
@@ -368,6 +390,7 @@ public final class Peer {
             windows = new Windows(next.getWakePeriodMs() * 1_000L, path);
         }
         spec = next;
+        hearsCalls = next.getOnDemand();
         offerWaste.allow(next.getAllowanceUa());
     }
 
@@ -389,6 +412,15 @@ public final class Peer {
         return formerIncarnation == 0
                 ? List.of(rejoin)
                 : List.of(new Downlink.Logged(address(), staleIncarnation, seen), rejoin);
+    }
+
+    private static boolean isAny(Part[] parts, Predicate<Part> wanted) {
+        for (Part part : parts) {
+            if (wanted.test(part)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     GatewayItem.Builder item() {

@@ -1,7 +1,5 @@
 package org.rouse.gateway.cell;
 
-import java.util.Iterator;
-import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
@@ -105,9 +103,9 @@ final class ShardItems {
             return;
         }
         peer.floor = floor;
-        for (Part part : List.copyOf(peer.parts.headMap(floor).values())) {
+        for (Part part : peer.parts.below(floor)) {
             if (part.stage() == Stage.COMMITTING) {
-                peer.parts.remove(part.number());
+                peer.parts.remove(part);
             } else {
                 release(peer, part.number(), nowUs);
             }
@@ -130,7 +128,7 @@ final class ShardItems {
         }
         if (peer.parts.size() < MAX_PARTS_A_DEVICE && load(peer, part, prepare)) {
             part.enter(Stage.ASKING, nowUs);
-            peer.parts.put(number, part);
+            peer.parts.add(part);
             succeedOrphans(peer, part, nowUs);
             UnaskedVotes.countIfCovered(peer, part, nowUs);
         } else {
@@ -148,12 +146,11 @@ final class ShardItems {
         if (!peer.hearsCalls()) {
             return;
         }
-        for (Iterator<Part> each = peer.parts.headMap(part.number()).values().iterator(); each.hasNext(); ) {
-            Part old = each.next();
+        for (Part old : peer.parts.below(part.number())) {
             if (old.orphaned && old.stage() == Stage.RELEASING) {
                 part.backdate(Math.max(old.knownUs(), nowUs - MOST_BACKDATED_US));
                 if (old.number() < peer.floor) {
-                    each.remove();
+                    peer.parts.remove(old);
                 }
             }
         }
@@ -174,8 +171,11 @@ final class ShardItems {
             peer.tell(peer.item().setApplied(commit.getNumber()));
             return;
         }
-        Part part = peer.parts.computeIfAbsent(
-                commit.getNumber(), number -> new Part(peer.address(), number, Stage.VOTED, nowUs));
+        Part part = peer.parts.get(commit.getNumber());
+        if (part == null) {
+            part = new Part(peer.address(), commit.getNumber(), Stage.VOTED, nowUs);
+            peer.parts.add(part);
+        }
         part.setEffort(commit.getEffort());
         if (commit.hasValue()) {
             part.setValue(Protos.value(commit.getValue()));
@@ -190,7 +190,7 @@ final class ShardItems {
         Part part = peer.parts.get(number);
         if (part == null) {
             if (peer.parts.size() < MAX_PARTS_A_DEVICE) {
-                peer.parts.put(number, new Part(peer.address(), number, Stage.RELEASING, nowUs));
+                peer.parts.add(new Part(peer.address(), number, Stage.RELEASING, nowUs));
             }
         } else if (!part.isOutcome()) {
             part.enter(Stage.RELEASING, nowUs);

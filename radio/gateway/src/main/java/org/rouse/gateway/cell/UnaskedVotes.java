@@ -22,7 +22,7 @@ final class UnaskedVotes {
         if (part == null && peer.parts.size() < ShardItems.MAX_PARTS_A_DEVICE) {
             // Not the shard's doing, but from here on a part like any that has voted.
             part = new Part(peer.address(), vote.number(), Stage.VOTED, nowUs);
-            peer.parts.put(vote.number(), part);
+            peer.parts.add(part);
         }
         if (part != null) {
             part.heardLocked(vote, inShortFrame);

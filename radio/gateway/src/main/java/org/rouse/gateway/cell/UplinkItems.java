@@ -41,8 +41,9 @@ final class UplinkItems {
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
                 peer.overThrough = Math.max(peer.overThrough, over.through());
-                List.copyOf(peer.parts.headMap(over.through(), true).keySet())
-                        .forEach(number -> over(peer, number, frame));
+                for (Part part : peer.parts.below(over.through() + 1)) {
+                    over(peer, part.number(), frame);
+                }
             } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
                 // Its times count from when it was sent, so a late one would put the windows in the wrong place.
                 pong(peer, pong, nowUs);
@@ -133,7 +134,7 @@ final class UplinkItems {
         peer.highestHeard = Math.max(peer.highestHeard, locked ? vote.number() : 0);
         if (vote.number() < peer.floor && locked && part == null && peer.parts.size() < ShardItems.MAX_PARTS_A_DEVICE) {
             part = new Part(peer.address(), vote.number(), Stage.RELEASING, nowUs);
-            peer.parts.put(vote.number(), part);
+            peer.parts.add(part);
         }
         if (part != null && part.isOutcome()) {
             if (locked) {
@@ -176,7 +177,7 @@ final class UplinkItems {
     private static void applied(Peer peer, long number, GatewayItem.Builder item) {
         Part part = peer.parts.get(number);
         if (part != null && part.stage() == Stage.COMMITTING) {
-            peer.parts.remove(number);
+            peer.parts.remove(part);
             long deliveredUs = part.sentAfterUs() + peer.path().crossingUs();
             peer.tell(item.setApplied(number).setDeliveredAfterUs(deliveredUs));
         } else if (part != null) {

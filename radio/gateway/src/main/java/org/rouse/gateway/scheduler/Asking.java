@@ -17,8 +17,9 @@ import org.rouse.wire.Uplink;
 
 /** Gets an answer out of one device: a vote, an overdue acknowledgement, or a sign of life. */
 final class Asking {
-    static final Comparator<Contact> ORDER = Comparator.<Contact, Rank>comparing(contact -> contact.asking.rank)
-            .thenComparingLong(contact -> contact.asking.orderUs);
+    static final Comparator<Contact> ORDER = (one, other) -> one.asking.rank != other.asking.rank
+            ? one.asking.rank.compareTo(other.asking.rank)
+            : Long.compare(one.asking.orderUs, other.asking.orderUs);
 
     /** Who goes first. */
     enum Rank {
@@ -67,6 +68,7 @@ final class Asking {
     private long sinceUs;
     private long notBeforeUs;
     private boolean begun;
+    private boolean booksChanged;
 
     /** How often calls that draw no answer have probably woken it, since it was last asked. */
     private double wokenUnasked;
@@ -172,8 +174,16 @@ final class Asking {
         return heat;
     }
 
+    void changed() {
+        booksChanged = true;
+    }
+
     void review(long nowUs) {
-        survey(nowUs);
+        // Time alone ends errands and expectations, and begins nothing but a poll.
+        if (booksChanged || rank != Rank.NONE || contact.telling.pollsUs() <= nowUs) {
+            booksChanged = false;
+            survey(nowUs);
+        }
         if (rank == Rank.NONE) {
             begun = false;
             return;
@@ -280,7 +290,9 @@ final class Asking {
             wokenUnasked += woken;
         }
         if (contact.brief().answersCalls()) {
-            peer.parts().forEach(Part::mayHaveLocked);
+            for (Part part : peer.parts()) {
+                part.mayHaveLocked();
+            }
         }
     }
 
@@ -357,8 +369,8 @@ final class Asking {
     private boolean onlyConfirmsReleases() {
         return rank != Rank.SAFETY
                 && contact.briefer.isInCrowd()
-                && !peer.parts().isEmpty()
-                && peer.parts().stream().allMatch(part -> part.stage() == Part.Stage.RELEASING)
+                && peer.parts().length > 0
+                && !peer.hasPart(part -> part.stage() != Part.Stage.RELEASING)
                 && !wantsVote();
     }
 
@@ -451,7 +463,7 @@ final class Asking {
         }
         boolean polls = partsAsked == 0 && contact.telling.pollsUs() <= nowUs;
         if (polls) {
-            ofCrowd = peer.parts().stream().anyMatch(Part::isOfCrowd);
+            ofCrowd = peer.hasPart(Part::isOfCrowd);
             boolean awaited = contact.telling.isAckAwaited();
             overdue = !awaited
                     && !contact.channel.losesToCollisions()
@@ -459,7 +471,7 @@ final class Asking {
             rank = lacksSafetyAck() ? Rank.SAFETY : overdue || awaited ? Rank.NORMAL : Rank.SPARE;
             // It is as old as its outcome, and so passes the firings that have begun since.
             orderUs = contact.telling.pollsUs() - (overdue ? contact.brief().ackMs() * 1_000L : 0);
-            callServes &= contact.telling.hasLikelyHeardAll() && !contact.briefer.has(PointSpec.Role.EVENT);
+            callServes &= contact.telling.hasLikelyHeardAll() && !peer.has(PointSpec.Role.EVENT);
         }
         if (peer.hasErrand(nowUs)) {
             // A search for a window is always due, so at any higher rank it would shut comfort out.
@@ -497,7 +509,7 @@ final class Asking {
 
     /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */
     private boolean lacksSafetyAck() {
-        return peer.parts().stream().anyMatch(part -> part.isSafety() && part.moves() && !part.isOfCrowd());
+        return peer.hasPart(part -> part.isSafety() && part.moves() && !part.isOfCrowd());
     }
 
     private void want(Effort effort, long fromUs, long nowUs) {

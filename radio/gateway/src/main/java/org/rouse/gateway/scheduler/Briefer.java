@@ -33,7 +33,7 @@ final class Briefer {
     private static final int EARLIEST_ACK_MS = 700;
     private static final int SHOWN_WITHIN_MS = 5_000;
     private static final int A_POLL_MS = 50;
-    private static final double ALL_POLLS_LOST = 1e-5;
+    private static final double LOG_OF_ALL_POLLS_LOST = StrictMath.log(1e-5);
 
     /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
     private static final int WIDE_LISTEN_MS = 600;
@@ -59,7 +59,7 @@ final class Briefer {
 
     private final Peer peer;
     private final Channel channel;
-    private final Groups groups;
+    private final Groups.Membership groups;
     private @Nullable Brief told;
     private boolean unbriefed;
     private final Heat samples = new Heat();
@@ -71,7 +71,7 @@ final class Briefer {
     private double toldLoad;
     private long toldUs = Contact.LONG_AGO;
 
-    Briefer(Peer peer, Channel channel, Groups groups) {
+    Briefer(Peer peer, Channel channel, Groups.Membership groups) {
         this.peer = peer;
         this.channel = channel;
         this.groups = groups;
@@ -120,7 +120,7 @@ final class Briefer {
 
     /** Whether one address wakes it with all of a crowd. */
     boolean isInCrowd() {
-        return groups.isInCrowd(peer);
+        return groups.isInCrowd();
     }
 
     void asked() {
@@ -136,7 +136,7 @@ final class Briefer {
                 || ((wanted.offers() || wanted.answersCalls()) && sinceUs > CLOCK_TOLD_EVERY_US);
         boolean due = mayRetime
                 && wanted.offers()
-                && !groups.isInCrowd(peer)
+                && !groups.isInCrowd()
                 && sinceUs > RETIMED_EVERY_US / (Math.abs(channel.load() - toldLoad) > MUCH_LOAD ? 10 : 1);
         if (told == null || matters || (due && isTimedOtherwise(told, wanted))) {
             told = wanted;
@@ -176,9 +176,11 @@ final class Briefer {
         RadioTiming timing = channel.timing();
         int hops = peer.path().hops();
         boolean called = peer.hearsCalls();
-        boolean inCrowd = called && groups.isInCrowd(peer);
+        boolean inCrowd = called && groups.isInCrowd();
         boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
-        boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
+        boolean offers = (hasBeenAsked
+                || peer.spec().getWidestRule() > 0
+                || !groups.all().isEmpty());
         boolean wastes = peer.offerWaste().isTooMuch(nowUs);
         // With no offer it has no call for a receipt, and would listen for as long as a slow log takes. So it naps,
         // after one copy.
@@ -197,15 +199,13 @@ final class Briefer {
                 ? (double) channel.slotUs(hops, 0)
                 : knobs.of(Knob.TURN_PATHS) * spread * hops * timing.hopUs(0);
         // With reservations, a call needs only as many turns as fill the time until the next.
-        int turn = reserved
-                ? groups.placeOf(peer) % (int) Math.ceil((double) timing.callUs() / turnUs)
-                : groups.placeOf(peer);
+        int turn = reserved ? groups.turn() % (int) Math.ceil((double) timing.callUs() / turnUs) : groups.turn();
         double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
                 + timing.slowerCallUs() * (2.0 + hops) / 1_000;
-        int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
+        int listensMs = wide && !inCrowd && peer.has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
-                offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
+                offers && !wastes && !inCrowd && !(chatty && !peer.has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard() && slowLogUs == 0,
                 (inCrowd || wide)
                         ? peer.hasCurrentFirmware() && timing.contention() == 0
@@ -228,7 +228,7 @@ final class Briefer {
                 inCrowd
                         ? LAZY_ACK_MS
                         : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS),
-                peer.isUrgent() && (has(PointSpec.Role.SENSOR) || has(PointSpec.Role.EVENT)));
+                peer.isUrgent() && (peer.has(PointSpec.Role.SENSOR) || peer.has(PointSpec.Role.EVENT)));
     }
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
@@ -242,12 +242,8 @@ final class Briefer {
             return LAZY_ACK_MS;
         }
         double answered = peer.path().delivery() * peer.path().delivery();
-        double polls = StrictMath.log(ALL_POLLS_LOST) / StrictMath.log1p(-Math.min(answered, 0.99));
+        double polls = LOG_OF_ALL_POLLS_LOST / StrictMath.log1p(-Math.min(answered, 0.99));
         return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
-    }
-
-    boolean has(PointSpec.Role role) {
-        return peer.spec().getPointsList().stream().anyMatch(point -> point.getRole() == role);
     }
 
     /** If it hears and is not heard, each call would leave it locked under a number that nobody knows to release. */

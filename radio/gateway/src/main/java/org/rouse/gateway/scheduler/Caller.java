@@ -1,11 +1,8 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.gateway.scheduler.Asking.Rank;
@@ -32,15 +29,20 @@ final class Caller {
     private final Loop loop;
     private final Air air;
     private final Channel channel;
-    private final Groups groups;
+
     private final Runnable done;
     private boolean calling;
 
-    Caller(Loop loop, Air air, Channel channel, Groups groups, Runnable done) {
+    /** The call that is being made up: whom it is for, and the number by which contacts are marked for it. */
+    private final List<Contact> wanted = new ArrayList<>();
+
+    private long number;
+
+    Caller(Loop loop, Air air, Channel channel, Runnable done) {
         this.loop = loop;
         this.air = air;
         this.channel = channel;
-        this.groups = groups;
+
         this.done = done;
     }
 
@@ -49,40 +51,43 @@ final class Caller {
     }
 
     /** Makes a call if the channel is free and one is wanted. Those that are asked something are in order. */
-    void call(List<Contact> asked, Collection<Contact> told, long nowUs) {
+    void call(List<Contact> asked, List<Contact> told, long nowUs) {
         if (calling || (asked.isEmpty() && told.isEmpty())) {
             return;
         }
-        Set<Contact> wanted = new LinkedHashSet<>();
+        wanted.clear();
+        number++;
         boolean full = true;
         if (channel.isReserved()) {
-            admitByReservation(asked, told, wanted, nowUs);
+            admitByReservation(asked, told, nowUs);
         } else {
-            told.stream()
-                    .filter(contact -> contact.telling.isForSafety() && contact.telling.wantsCall(nowUs))
-                    .forEach(wanted::add);
             for (Contact contact : told) {
-                if (contact.telling.wantsCall(nowUs) && contact.telling.holdsWorkUp()) {
-                    wanted.add(contact);
+                if (contact.telling.isForSafety() && contact.telling.wantsCall(nowUs)) {
+                    want(contact);
                 }
             }
-            full = admit(asked, wanted, isAnyLate(asked, told, nowUs), nowUs);
+            for (Contact contact : told) {
+                if (contact.telling.wantsCall(nowUs) && contact.telling.holdsWorkUp()) {
+                    want(contact);
+                }
+            }
+            full = !asked.isEmpty() && admit(asked, isAnyLate(asked, told, nowUs), nowUs);
         }
         boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
             if ((goesAnyway && contact.receipt.lacking(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
                     || contact.receipt.dueUs(nowUs) <= nowUs
                     || (!full && contact.telling.wantsCall(nowUs))) {
-                wanted.add(contact);
+                want(contact);
             }
         }
         if (!wanted.isEmpty()) {
-            wake(wanted, nowUs);
+            wake(nowUs);
         }
     }
 
     /** Adds those whose turns fall where the channel is free. A sleeper that is called for its outcome may answer too. */
-    private void admitByReservation(List<Contact> asked, Collection<Contact> told, Set<Contact> wanted, long nowUs) {
+    private void admitByReservation(List<Contact> asked, List<Contact> told, long nowUs) {
         if (!channel.reservations.isCallsTurn()) {
             return;
         }
@@ -95,13 +100,13 @@ final class Caller {
         for (Contact contact : inOrder) {
             Brief brief = contact.brief();
             if (wanted.size() < WakeAddress.MAX_IN_A_CALL
-                    && !wanted.contains(contact)
+                    && !isWanted(contact)
                     && !contact.asking.awaitsAnswer()
                     && channel.reservations.reserveAnswer(
                             answersBeginUs(nowUs) + brief.turnMs() * 1_000L,
                             // Turns are whole milliseconds.
                             brief.voteCopies() * channel.slotUs(contact.hops(), 0) - 1_000)) {
-                wanted.add(contact);
+                want(contact);
             }
         }
     }
@@ -111,7 +116,7 @@ final class Caller {
     }
 
     /** Adds those whose answers have room, oldest first. True if some had none. */
-    private boolean admit(List<Contact> asked, Set<Contact> wanted, boolean anyLate, long nowUs) {
+    private boolean admit(List<Contact> asked, boolean anyLate, long nowUs) {
         long answersBeginUs = answersBeginUs(nowUs);
         double aheadUs = (double) Math.max(0, channel.clearUs() - answersBeginUs);
         boolean hurried = false;
@@ -128,7 +133,7 @@ final class Caller {
                 return true;
             }
             if (asking.wantsCall(nowUs) && !(anyLate && canYield(contact, nowUs))) {
-                wanted.add(contact);
+                want(contact);
                 aheadUs += asking.airtimeOfCallUs();
                 hurried |= !spare;
             }
@@ -140,13 +145,18 @@ final class Caller {
         return false;
     }
 
-    private static boolean isAnyLate(List<Contact> asked, Collection<Contact> told, long nowUs) {
+    private static boolean isAnyLate(List<Contact> asked, List<Contact> told, long nowUs) {
         for (Contact contact : asked) {
             if (contact.asking.isLate(nowUs)) {
                 return true;
             }
         }
-        return !asked.isEmpty() && told.stream().anyMatch(contact -> contact.telling.isLate(nowUs));
+        for (Contact contact : told) {
+            if (contact.telling.isLate(nowUs)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A near room that has only just been set off loses little by waiting, and its votes would hold up a late one's. */
@@ -156,18 +166,18 @@ final class Caller {
         return asking.rank() != Rank.SAFETY && !asking.isLate(nowUs) && asking.ageUs(nowUs) < untilUs;
     }
 
-    private void wake(Set<Contact> wanted, long nowUs) {
+    private void wake(long nowUs) {
         List<WakeAddress> addresses = new ArrayList<>();
-        Set<Contact> reached = new LinkedHashSet<>();
+        List<Contact> reached = new ArrayList<>();
         for (Contact contact : wanted) {
-            if (addresses.size() < WakeAddress.MAX_IN_A_CALL && !reached.contains(contact)) {
-                addresses.add(address(contact, wanted, reached, nowUs));
+            if (addresses.size() < WakeAddress.MAX_IN_A_CALL && !isReached(contact)) {
+                addresses.add(address(contact, reached, nowUs));
             }
         }
         calling = true;
         air.wake(addresses, left -> {
             long endUs = loop.nowUs();
-            for (Contact contact : left ? reached : Set.<Contact>of()) {
+            for (Contact contact : left ? reached : List.<Contact>of()) {
                 contact.stir();
                 contact.telling.called(endUs);
                 contact.asking.called(endUs);
@@ -181,27 +191,53 @@ final class Caller {
     }
 
     /** The group of this device that saves the most addresses, or else its own. Adds those whom that reaches. */
-    private WakeAddress address(Contact contact, Set<Contact> wanted, Set<Contact> reached, long nowUs) {
+    private WakeAddress address(Contact contact, List<Contact> reached, long nowUs) {
         // A crowd's group would draw more answers than the channel has room for.
         boolean byGroup = trustsGroups(contact) && !contact.asking.isOfCrowd() && !channel.isReserved();
-        int best = -1;
+        Groups.Group best = null;
         double bestGain = 0;
-        for (int group : byGroup ? contact.peer.spec().getGroupsList() : List.<Integer>of()) {
+        for (Groups.Group group : byGroup ? contact.groups.all() : List.<Groups.Group>of()) {
             double gain = -1;
-            for (Contact member : groups.members(group)) {
-                gain += reached.contains(member) ? 0 : wanted.contains(member) ? 1 : gainOfUnwanted(member, nowUs);
+            for (Contact member : group.members) {
+                gain += isReached(member) ? 0 : isWanted(member) ? 1 : gainOfUnwanted(member, nowUs);
             }
             if (gain > bestGain) {
                 best = group;
                 bestGain = gain;
             }
         }
-        reached.add(contact);
-        if (bestGain == 0) {
+        reach(contact, reached);
+        if (best == null) {
             return new WakeAddress.Device(contact.peer.hardwareId());
         }
-        groups.members(best).stream().filter(Caller::trustsGroups).forEach(reached::add);
-        return new WakeAddress.Group(best);
+        for (Contact member : best.members) {
+            if (trustsGroups(member)) {
+                reach(member, reached);
+            }
+        }
+        return new WakeAddress.Group(best.number);
+    }
+
+    private boolean isWanted(Contact contact) {
+        return contact.wantedInCall == number;
+    }
+
+    private void want(Contact contact) {
+        if (!isWanted(contact)) {
+            contact.wantedInCall = number;
+            wanted.add(contact);
+        }
+    }
+
+    private boolean isReached(Contact contact) {
+        return contact.reachedInCall == number;
+    }
+
+    private void reach(Contact contact, List<Contact> reached) {
+        if (!isReached(contact)) {
+            contact.reachedInCall = number;
+            reached.add(contact);
+        }
     }
 
     private static double gainOfUnwanted(Contact member, long nowUs) {

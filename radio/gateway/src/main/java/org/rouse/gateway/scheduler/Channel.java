@@ -38,7 +38,8 @@ final class Channel {
     final Reservations reservations = new Reservations();
     private final Air air;
     private final Tuning tuning;
-    private double reviewedLoad;
+    private int step;
+private int usualStep;
     private double pressure;
     private boolean inBursts;
     private boolean backlogged;
@@ -66,13 +67,15 @@ final class Channel {
         double farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS)
                 ? 0
                 : Math.max(0, Math.min(1, timing().meanHops() - 2));
-        reviewedLoad = load * (1 + FAR_LOAD * farness);
+        
         pressure = load * (1 + FAR_PRESSURE * farness);
         inBursts = bursts.areLikely();
+step = Tuning.step(load * (1 + FAR_LOAD * farness), inBursts);
+usualStep = Tuning.step(pressure, inBursts);
     }
 
     Tuning.Values knobs(int hops) {
-        return isSwamped() ? tuning.swamped() : tuning.at(reviewedLoad, inBursts, hops);
+        return isSwamped() ? tuning.swamped() : tuning.at(step, hops);
     }
 
     /** Whether it goes by its {@link Reservations}. A crowd's votes would take too long that way. */
@@ -95,7 +98,7 @@ final class Channel {
 
     /** For what outlasts a rush. */
     Tuning.Values usualKnobs(int hops) {
-        return tuning.at(pressure, inBursts, hops);
+        return tuning.at(usualStep, hops);
     }
 
     RadioTiming timing() {

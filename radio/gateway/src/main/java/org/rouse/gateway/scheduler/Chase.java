@@ -74,7 +74,11 @@ final class Chase {
 
     /** Until when it may be listening. */
     long listensUntilUs() {
-        return awake.stream().mapToLong(guess -> guess.untilUs).max().orElse(Long.MIN_VALUE / 2);
+        long untilUs = Contact.LONG_AGO;
+        for (Awake guess : awake) {
+            untilUs = Math.max(untilUs, guess.untilUs);
+        }
+        return untilUs;
     }
 
     boolean awaitsAnswer() {

@@ -1,7 +1,6 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioTiming;
@@ -31,10 +30,21 @@ final class Contact {
     final Asking asking;
     final Telling telling;
     final ReportReceipt receipt;
-    private final Consumer<Contact> onStir;
+    final Groups.Membership groups;
+    private final Worklist worklist;
 
-    /** Nothing is due before this, unless something changes. */
-    long restsUntilUs;
+    /** Its state in the {@link Worklist}. */
+    boolean isActive;
+
+    long restsUntilUs = NEVER;
+
+    /** The numbers of the last call that wanted it, of the last that reached it, and of the last frame that it was packed for. */
+    long wantedInCall;
+
+    long reachedInCall;
+    long packedInFrame;
+
+    private boolean awaitsOutcome;
 
     /** The transaction that it was last asked for, or that its report most likely set off. */
     long transaction;
@@ -44,10 +54,11 @@ final class Contact {
 
     private long listensUntilUs = LONG_AGO;
 
-    Contact(Peer peer, Channel channel, Groups groups, Consumer<Contact> onStir) {
-        this.onStir = onStir;
+    Contact(Peer peer, Channel channel, Groups cellsGroups, Worklist worklist) {
+        this.worklist = worklist;
         this.peer = peer;
         this.channel = channel;
+        groups = cellsGroups.membershipOf(this);
         briefer = new Briefer(peer, channel, groups);
         asking = new Asking(this);
         telling = new Telling(this);
@@ -60,7 +71,19 @@ final class Contact {
 
     /** Has the next plan look at it. */
     void stir() {
-        onStir.accept(this);
+        worklist.activate(this);
+    }
+
+    /** Its books have changed. A plan reads a device's parts only after this, or while the device is asked something. */
+    void changed() {
+        groups.update();
+        awaitsOutcome = false;
+        for (Part part : peer.parts()) {
+            awaitsOutcome |= part.stage() == Part.Stage.VOTED;
+        }
+        telling.changed();
+        asking.changed();
+        stir();
     }
 
     int hops() {
@@ -141,12 +164,7 @@ final class Contact {
 
     /** Whether it holds a lock that has no outcome yet. */
     boolean awaitsOutcome() {
-        for (Part part : peer.parts()) {
-            if (part.stage() == Part.Stage.VOTED) {
-                return true;
-            }
-        }
-        return false;
+        return awaitsOutcome;
     }
 
     /** Catches up with the books and the clock. */

@@ -1,9 +1,9 @@
 package org.rouse.gateway.scheduler;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.OutgoingFrame;
 import org.rouse.gateway.cell.Part;
@@ -26,7 +26,8 @@ final class FrameDraft {
     private final OutgoingFrame frame;
     private final Channel channel;
     private final long handedUs;
-    private final Set<Contact> packed = new LinkedHashSet<>();
+    private final long number;
+    private final List<Contact> packed = new ArrayList<>();
 
     /** Those that are to answer, and how long each waits for its turn. */
     private final Map<Contact, Long> turnsUs = new LinkedHashMap<>();
@@ -36,7 +37,9 @@ final class FrameDraft {
     private int briefs;
     private Downlink.@Nullable Attend sharedAttend;
 
-    FrameDraft(OutgoingFrame frame, Channel channel, long nowUs) {
+    /** Each draft of a cell has its own number, above zero. */
+    FrameDraft(OutgoingFrame frame, Channel channel, long number, long nowUs) {
+        this.number = number;
         this.frame = frame;
         this.channel = channel;
         this.handedUs = nowUs;
@@ -69,7 +72,7 @@ final class FrameDraft {
 
     /** {@code own} says that the frame would have gone for this alone. */
     void tell(Contact contact, boolean own) {
-        if (!frame.canReach(contact.peer) || !packed.add(contact)) {
+        if (!frame.canReach(contact.peer) || !takesOnce(contact)) {
             return;
         }
         if (contact.peer.hasReplies()) {
@@ -93,7 +96,7 @@ final class FrameDraft {
                         : answersUs > contact.knobs().us(Knob.ANSWERS_MS))
                 || frame.isNearlyFull()
                 || !frame.canReach(contact.peer)
-                || !packed.add(contact)) {
+                || !takesOnce(contact)) {
             return false;
         }
         Peer peer = contact.peer;
@@ -153,11 +156,23 @@ final class FrameDraft {
     void sent(long nowUs, boolean left) {
         long hopUs = channel.timing().hopUs(frame.sizeBytes());
         channel.sent(nowUs, nowUs - handedUs - hopUs - channel.timing().lateUs(), (frame.hops() - 1) * hopUs);
-        packed.forEach(Contact::stir);
+        for (Contact contact : packed) {
+            contact.stir();
+        }
         turnsUs.forEach((contact, turnUs) -> {
             contact.stir();
             contact.asking.asked(handedUs, nowUs + (contact.hops() - 1) * hopUs, turnUs, left);
         });
+    }
+
+    /** False if the contact has had its place in this frame. */
+    private boolean takesOnce(Contact contact) {
+        if (contact.packedInFrame == number) {
+            return false;
+        }
+        contact.packedInFrame = number;
+        packed.add(contact);
+        return true;
     }
 
     /** A part may build on those before it, so a device's parts go in order, and none passes one that did not fit. */

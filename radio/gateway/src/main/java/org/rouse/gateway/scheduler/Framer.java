@@ -32,6 +32,9 @@ final class Framer {
     private final Air air;
     private final Channel channel;
     private final Runnable done;
+    private final List<Contact> toTell = new ArrayList<>();
+    private final List<Contact> toAsk = new ArrayList<>();
+    private long drafts;
     private boolean sending;
     private long sentUs = Contact.LONG_AGO;
     private long starvedWentUs = Contact.LONG_AGO;
@@ -49,7 +52,7 @@ final class Framer {
             return sending ? Contact.NEVER : channel.nextFrameUs();
         }
         long againUs = Contact.NEVER;
-        List<Contact> toTell = new ArrayList<>();
+        toTell.clear();
         for (Contact contact : told) {
             long dueUs = contact.peer.hasReplies() ? nowUs : contact.telling.dueUs(nowUs);
             if (dueUs <= nowUs) {
@@ -58,7 +61,7 @@ final class Framer {
                 againUs = Math.min(againUs, dueUs);
             }
         }
-        List<Contact> toAsk = new ArrayList<>();
+        toAsk.clear();
         for (Contact contact : asked) {
             if (contact.asking.wantsFrame(nowUs, false)) {
                 long readyUs = channel.isReserved() ? nowUs : channel.clearUs() - horizonUs(contact, nowUs);
@@ -74,14 +77,7 @@ final class Framer {
             return againUs;
         }
         long gapEndsUs = sentUs + channel.knobs(1).us(Knob.FRAME_GAP_MS);
-        if (gapEndsUs > nowUs
-                && channel.timing().contention() == 0
-                && toAsk.stream().noneMatch(contact -> contact.asking.rank() == Rank.SAFETY)
-                && toTell.stream()
-                        .noneMatch(contact -> contact.telling.isForSafety()
-                                || contact.peer.hasReplies()
-                                || contact.telling.isOfCrowd())
-                && asked.stream().allMatch(contact -> contact.peer.hearsCalls())) {
+        if (gapEndsUs > nowUs && channel.timing().contention() == 0 && mayWaitForGap(asked)) {
             return gapEndsUs;
         }
         if (channel.isReserved()) {
@@ -94,13 +90,13 @@ final class Framer {
             }
         }
         toTell.sort(LEAST_TOLD);
-        FrameDraft draft = new FrameDraft(air.newFrame(), channel, nowUs);
+        FrameDraft draft = new FrameDraft(air.newFrame(), channel, ++drafts, nowUs);
         if (starved != null) {
             starvedWentUs = nowUs;
             toAsk.add(0, starved);
             draft.ask(starved);
         }
-        fill(draft, toAsk, toTell, asked, told, nowUs);
+        fill(draft, asked, told, nowUs);
         if (draft.isEmpty()) {
             channel.reservations.noFrameWaits();
             return nowUs + Contact.MARGIN_US;
@@ -118,6 +114,20 @@ final class Framer {
         return Contact.NEVER;
     }
 
+    private boolean mayWaitForGap(List<Contact> asked) {
+        boolean may = true;
+        for (Contact contact : toAsk) {
+            may &= contact.asking.rank() != Rank.SAFETY;
+        }
+        for (Contact contact : toTell) {
+            may &= !contact.telling.isForSafety() && !contact.peer.hasReplies() && !contact.telling.isOfCrowd();
+        }
+        for (Contact contact : asked) {
+            may &= contact.peer.hearsCalls();
+        }
+        return may;
+    }
+
     private @Nullable Contact firstStarved(List<Contact> asked, long nowUs) {
         if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.losesToCollisions()) {
             return null;
@@ -130,34 +140,16 @@ final class Framer {
         return null;
     }
 
-    private void fill(
-            FrameDraft draft,
-            List<Contact> toAsk,
-            List<Contact> toTell,
-            List<Contact> asked,
-            List<Contact> told,
-            long nowUs) {
+    private void fill(FrameDraft draft, List<Contact> asked, List<Contact> told, long nowUs) {
         if (toTell.isEmpty() && FrameDraft.isSought(toAsk.get(0), nowUs)) {
             toAsk.forEach(draft::seek);
             return;
         }
-        // Among many that are told something, a safety vote must still find room.
         boolean many = toTell.size() > SHARE_A_FRAME;
-        toAsk.stream()
-                .takeWhile(contact -> many && contact.asking.rank() == Rank.SAFETY)
-                .limit(SHARE_A_FRAME / 4)
-                .forEach(draft::ask);
-        // Or else the outcomes of a busy cell would fill every frame.
-        asked.stream()
-                .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
-                .filter(contact -> !contact.asking.isOfCrowd() && contact.asking.wantsFrame(nowUs, false))
-                .forEach(draft::ask);
-        toTell.stream()
-                .filter(contact -> contact.telling.isForSafety() && !contact.asking.wantsFrame(nowUs, true))
-                .forEach(contact -> draft.tell(contact, true));
+        fillForSafety(draft, asked, many, nowUs);
         int hops = many ? toTell.get(0).hops() : Integer.MAX_VALUE;
         boolean roomToAsk = !channel.isReserved() && channel.clearUs() - nowUs <= RIDE_HORIZON_US;
-        for (boolean farthest : List.of(true, false)) {
+        for (boolean farthest : new boolean[] {true, false}) {
             for (Contact contact : toTell) {
                 if (farthest ? contact.hops() == hops : contact.hops() < hops) {
                     // An outcome alone would send to sleep a device that is about to be asked.
@@ -167,7 +159,11 @@ final class Framer {
                 }
             }
         }
-        toAsk.stream().filter(contact -> contact.hops() <= hops).forEach(draft::ask);
+        for (Contact contact : toAsk) {
+            if (contact.hops() <= hops) {
+                draft.ask(contact);
+            }
+        }
         for (Contact contact : asked) {
             boolean reached = contact.hops() <= draft.hops() && contact.asking.rank() != Rank.SPARE;
             if (roomToAsk && reached && contact.asking.wantsFrame(nowUs, true)) {
@@ -177,6 +173,26 @@ final class Framer {
         for (Contact contact : told) {
             if (contact.hops() <= draft.hops() && contact.telling.rides(nowUs)) {
                 draft.tell(contact, false);
+            }
+        }
+    }
+
+    private void fillForSafety(FrameDraft draft, List<Contact> asked, boolean many, long nowUs) {
+        // Among many that are told something, a safety vote must still find room.
+        int first = many ? Math.min(toAsk.size(), SHARE_A_FRAME / 4) : 0;
+        for (int place = 0; place < first && toAsk.get(place).asking.rank() == Rank.SAFETY; place++) {
+            draft.ask(toAsk.get(place));
+        }
+        // Or else the outcomes of a busy cell would fill every frame.
+        for (int place = 0; place < asked.size() && asked.get(place).asking.rank() == Rank.SAFETY; place++) {
+            Contact contact = asked.get(place);
+            if (!contact.asking.isOfCrowd() && contact.asking.wantsFrame(nowUs, false)) {
+                draft.ask(contact);
+            }
+        }
+        for (Contact contact : toTell) {
+            if (contact.telling.isForSafety() && !contact.asking.wantsFrame(nowUs, true)) {
+                draft.tell(contact, true);
             }
         }
     }

@@ -1,12 +1,12 @@
 package org.rouse.gateway.scheduler;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.rouse.gateway.cell.Peer;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 
 /** The cell's wake groups. Each is the devices that some rule has in the cell. */
@@ -15,55 +15,104 @@ final class Groups {
     private static final int TURNS = 6;
 
     /** Actuators answer every call of their room. A sensor that is in many of its groups is usually the reporter. */
-    private static final Comparator<Peer> BY_TURN = Comparator.<Peer, Boolean>comparing(peer ->
-                    peer.spec().getPointsList().stream().noneMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR))
+    private static final Comparator<Peer> BY_TURN = Comparator.<Peer, Boolean>comparing(
+                    peer -> !peer.has(PointSpec.Role.ACTUATOR))
             .thenComparingInt(peer -> peer.spec().getGroupsCount())
             .thenComparingInt(Peer::address);
 
-    private final Map<Integer, Set<Contact>> members = new HashMap<>();
-    private final Map<Integer, List<Integer>> memberships = new HashMap<>();
+    private static final int UNKNOWN = -1;
 
-    private final Map<Integer, Integer> places = new HashMap<>();
+    private final Map<Integer, Group> groups = new HashMap<>();
 
-    void enter(Contact contact) {
-        List<Integer> groups = contact.peer.hearsCalls() ? contact.peer.spec().getGroupsList() : List.of();
-        List<Integer> earlier = memberships.put(contact.peer.address(), groups);
-        if (!groups.equals(earlier)) {
-            places.clear();
-            members.values().forEach(group -> group.remove(contact));
-            groups.forEach(group -> members.computeIfAbsent(group, none -> new LinkedHashSet<>())
-                    .add(contact));
+    /** Counts the changes to any device's spec. */
+    private int revision;
+
+    /** One group. Its members are those that hear calls. */
+    static final class Group {
+        final int number;
+        final List<Contact> members = new ArrayList<>();
+
+        private Group(int number) {
+            this.number = number;
         }
     }
 
-    Set<Contact> members(int group) {
-        return members.getOrDefault(group, Set.of());
+    Membership membershipOf(Contact contact) {
+        return new Membership(contact);
     }
 
-    boolean isInAny(Peer peer) {
-        return peer.spec().getGroupsCount() > 0;
-    }
+    /** One device's groups, and what follows from them, which is worked out again only after some spec has changed. */
+    final class Membership {
+        private final Contact contact;
+        private DeviceSpec spec = DeviceSpec.getDefaultInstance();
+        private List<Group> named = List.of();
+        private List<Group> joined = List.of();
+        private int knownRevision = UNKNOWN;
+        private boolean inCrowd;
+        private int turn = UNKNOWN;
 
-    /** Whether some rule has it and so many others in this cell that they cannot all answer one call. */
-    boolean isInCrowd(Peer peer) {
-        return largest(peer).size() >= Contact.WIDE;
-    }
+        private Membership(Contact contact) {
+            this.contact = contact;
+        }
 
-    /** Its turn among those that a call for its room wakes, from 0. */
-    int placeOf(Peer peer) {
-        return places.computeIfAbsent(
-                peer.address(),
-                address -> (int) largest(peer).stream()
-                                .filter(other -> BY_TURN.compare(other.peer, peer) < 0)
+        /** Follows the device's spec. */
+        @SuppressWarnings("ReferenceEquality") // Only a roster brings another instance.
+        void update() {
+            DeviceSpec former = spec;
+            spec = contact.peer.spec();
+            if (spec == former || spec.equals(former)) {
+                return;
+            }
+            revision++;
+            named = new ArrayList<>(spec.getGroupsCount());
+            for (int number : spec.getGroupsList()) {
+                named.add(groups.computeIfAbsent(number, Group::new));
+            }
+            List<Group> joins = contact.peer.hearsCalls() ? named : List.of();
+            if (!joins.equals(joined)) {
+                joined.forEach(group -> group.members.remove(contact));
+                joins.stream().distinct().forEach(group -> group.members.add(contact));
+            }
+            joined = joins;
+        }
+
+        /** Those that its spec names. */
+        List<Group> all() {
+            return named;
+        }
+
+        /** Whether some rule has it and so many others in this cell that they cannot all answer one call. */
+        boolean isInCrowd() {
+            catchUp();
+            return inCrowd;
+        }
+
+        /** Its turn among those that a call for its room wakes, from 0. */
+        int turn() {
+            catchUp();
+            if (turn == UNKNOWN) {
+                turn = (int) largest().stream()
+                                .filter(other -> BY_TURN.compare(other.peer, contact.peer) < 0)
                                 .count()
-                        % TURNS);
-    }
-
-    private Set<Contact> largest(Peer peer) {
-        Set<Contact> largest = Set.of();
-        for (int group : peer.spec().getGroupsList()) {
-            largest = members(group).size() > largest.size() ? members(group) : largest;
+                        % TURNS;
+            }
+            return turn;
         }
-        return largest;
+
+        private void catchUp() {
+            if (knownRevision != revision) {
+                knownRevision = revision;
+                inCrowd = largest().size() >= Contact.WIDE;
+                turn = UNKNOWN;
+            }
+        }
+
+        private List<Contact> largest() {
+            List<Contact> largest = List.of();
+            for (Group group : named) {
+                largest = group.members.size() > largest.size() ? group.members : largest;
+            }
+            return largest;
+        }
     }
 }

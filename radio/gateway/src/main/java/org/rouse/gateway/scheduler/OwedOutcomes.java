@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.rouse.gateway.scheduler.Contact.LONG_AGO;
 import static org.rouse.gateway.scheduler.Contact.NEVER;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.OutgoingFrame;
 import org.rouse.gateway.cell.Part;
@@ -28,7 +25,7 @@ final class OwedOutcomes {
     /** A device that listens for its outcome asks sooner than this, so a later sign of its lock may be a frame that was held up. */
     private static final long ASKS_WITHIN_US = 500_000;
 
-    private static final class Told {
+    private static final class Told implements Part.Notes {
         boolean blind = true;
         boolean inFull;
         boolean prompt;
@@ -70,22 +67,30 @@ final class OwedOutcomes {
 
     private final Contact contact;
     private final Peer peer;
-    private final Map<Part, Told> outcomes = new LinkedHashMap<>(2);
+
+    /** Whether the parts may differ from what the last {@link #survey} found. */
+    private boolean stale;
 
     OwedOutcomes(Contact contact) {
         this.contact = contact;
         this.peer = contact.peer;
     }
 
+    void changed() {
+        stale = true;
+    }
+
     /** Catches up with the books. */
     News takeNews(long nowUs) {
-        int owed = 0;
+        if (!stale) {
+            return News.NONE;
+        }
         News most = News.NONE;
         for (Part part : peer.parts()) {
-            owed += part.isOutcome() ? 1 : 0;
-            if (part.isOutcome() && !outcomes.containsKey(part)) {
+
+            if (part.isOutcome() && !has(part)) {
                 Told told = new Told();
-                outcomes.put(part, told);
+                part.setNotes(told);
                 if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
                     // They have no group, and blind calls by name would take far longer than their acknowledgements.
                     told.blind = false;
@@ -97,16 +102,16 @@ final class OwedOutcomes {
                 }
             }
         }
-        forgetThoseGone(owed);
+
         return most;
     }
 
     boolean haveAllGoneOut() {
-        return outcomes.values().stream().allMatch(told -> told.firstUs != NEVER);
+        return !peer.hasPart(part -> part.notes() instanceof Told told && told.firstUs == NEVER);
     }
 
     boolean isAckAwaited() {
-        return outcomes.values().stream().anyMatch(told -> told.prompt);
+        return peer.hasPart(part -> part.notes() instanceof Told told && told.prompt);
     }
 
     /** Where losses come in bursts, blind copies share one fate. So a commit is acknowledged at once, and repeated until it is. */
@@ -120,12 +125,12 @@ final class OwedOutcomes {
     }
 
     boolean isBlind(Part part) {
-        Told told = outcomes.get(part);
+        Told told = told(part);
         return told != null && told.blind;
     }
 
     boolean has(Part part) {
-        return outcomes.containsKey(part);
+        return told(part) != null;
     }
 
     /** How an outcome went into a frame. */
@@ -137,7 +142,7 @@ final class OwedOutcomes {
 
     /** A short outcome can say "logged" too. */
     Packed pack(OutgoingFrame frame, Part part, boolean polls, boolean mayBeAsleep, boolean logs, long nowUs) {
-        Told told = requireNonNull(outcomes.get(part));
+        Told told = requireNonNull(told(part));
         told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
         told.prompt |= part.moves() && isPressed();
         Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
@@ -153,7 +158,7 @@ final class OwedOutcomes {
 
     /** A frame shows this part still locked. True if it left the device after the outcome should have come. */
     boolean isLacking(@Nullable Part part, long nowUs) {
-        Told told = part == null ? null : outcomes.get(part);
+        Told told = part == null ? null : told(part);
         long crossingUs = 2 * (contact.leadUs() + peer.path().queuesUs())
                 + contact.channel.timing().hopUs(0)
                 + Contact.MARGIN_US;
@@ -169,6 +174,10 @@ final class OwedOutcomes {
     }
 
     void survey() {
+        if (!stale) {
+            return;
+        }
+        stale = false;
         any = false;
         moves = false;
         forSafety = false;
@@ -177,7 +186,7 @@ final class OwedOutcomes {
         movesCrowd = false;
         pollsUs = NEVER;
         for (Part part : peer.parts()) {
-            Told told = outcomes.get(part);
+            Told told = told(part);
             if (told != null && told.blind) {
                 any = true;
                 movesSinceUs = !moves && part.moves() ? part.knownUs() : movesSinceUs;
@@ -197,8 +206,8 @@ final class OwedOutcomes {
         if (!any && !peer.silence().isSilent()) {
             return;
         }
-        for (Part part : new ArrayList<>(peer.parts())) {
-            Told told = outcomes.get(part);
+        for (Part part : peer.parts()) {
+            Told told = told(part);
             if (told != null && told.blind) {
                 told.blind = false;
                 long waitsUs = SOON_POLL_US
@@ -219,14 +228,12 @@ final class OwedOutcomes {
                 peer.released(part);
             }
         }
-        forgetThoseGone(0);
+        changed();
         survey();
     }
 
-    private void forgetThoseGone(int stillThere) {
-        if (outcomes.size() > stillThere) {
-            outcomes.keySet().removeIf(part -> peer.part(part.number()) != part);
-        }
+    private static @Nullable Told told(Part part) {
+        return (Told) part.notes();
     }
 
     /** A call would find the device unlocked and draw a vote. If it does lack the commit, it listens, or soon asks. */

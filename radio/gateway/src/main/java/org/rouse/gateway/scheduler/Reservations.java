@@ -16,7 +16,9 @@ final class Reservations {
     private boolean frameWentLast;
 
     void forgetPast(long nowUs) {
-        slots.removeIf(slot -> slot.untilUs <= nowUs);
+        if (!slots.isEmpty()) {
+            slots.removeIf(slot -> slot.untilUs <= nowUs);
+        }
     }
 
     /** Whether a call may now draw answers. */

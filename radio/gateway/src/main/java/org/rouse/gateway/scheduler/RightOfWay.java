@@ -53,13 +53,15 @@ final class RightOfWay {
             share = waited ? 1 - (1 - share) * kept : share < 0.01 ? 0 : share * kept;
         }
         reviewedUs = nowUs;
-        waited = !asked.isEmpty()
-                && asked.get(0).asking.rank() == Rank.SAFETY
-                && asked.stream()
-                        .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
-                        .anyMatch(contact -> contact.asking.wantsVote()
-                                && contact.peer.hearsCalls()
-                                && contact.peer.silence().tries() < TRIES);
+        waited = false;
+        for (int place = 0;
+                !waited && place < asked.size() && asked.get(place).asking.rank() == Rank.SAFETY;
+                place++) {
+            Contact contact = asked.get(place);
+            waited = contact.asking.wantsVote()
+                    && contact.peer.hearsCalls()
+                    && contact.peer.silence().tries() < TRIES;
+        }
         if (!waited || (load < ABOVE_LOAD && asked.size() + told.size() < Contact.WIDE)) {
             return;
         }

@@ -1,20 +1,14 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioPolicy;
-import org.rouse.gateway.scheduler.Asking.Rank;
 import org.rouse.messages.proto.Effort;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Uplink;
@@ -41,14 +35,17 @@ public final class Scheduler implements RadioPolicy {
     private final RightOfWay rightOfWay = new RightOfWay();
     private final Caller caller;
     private final Framer framer;
-    private final Map<Integer, Contact> contacts = new HashMap<>();
-    private final Set<Contact> active = new LinkedHashSet<>();
-    /** Those with nothing to do before a known time. Most wait seconds for an acknowledgement, and no plan looks at them meanwhile. */
-    private final TreeSet<Contact> resting =
-            new TreeSet<>(Comparator.<Contact>comparingLong(contact -> contact.restsUntilUs)
-                    .thenComparingInt(contact -> contact.peer.address()));
+    private final Worklist worklist = new Worklist();
 
-    private final Set<Contact> locked = new LinkedHashSet<>();
+    /** By {@link Peer#place}. */
+    private final List<@Nullable Contact> contacts = new ArrayList<>();
+
+    private final List<Contact> locked = new ArrayList<>();
+
+    /** Each plan fills these two afresh. */
+    private final List<Contact> asked = new ArrayList<>();
+
+    private final List<Contact> told = new ArrayList<>();
     private long reportedUs = Contact.LONG_AGO;
     private long reportAgeUs;
 
@@ -59,7 +56,7 @@ public final class Scheduler implements RadioPolicy {
     public Scheduler(Loop loop, Air air, Tuning tuning) {
         this.loop = loop;
         this.channel = new Channel(air, tuning);
-        this.caller = new Caller(loop, air, channel, groups, this::planSoon);
+        this.caller = new Caller(loop, air, channel, this::planSoon);
         this.framer = new Framer(loop, air, channel, this::planSoon);
     }
 
@@ -77,13 +74,13 @@ public final class Scheduler implements RadioPolicy {
     @Override
     public void changed(Peer peer) {
         Contact contact = contact(peer);
-        groups.enter(contact);
-        if (contact.awaitsOutcome()) {
+        boolean wasLocked = contact.awaitsOutcome();
+        contact.changed();
+        if (contact.awaitsOutcome() && !wasLocked) {
             locked.add(contact);
-        } else {
+        } else if (wasLocked && !contact.awaitsOutcome()) {
             locked.remove(contact);
         }
-        activate(contact);
         planSoon();
     }
 
@@ -102,25 +99,30 @@ public final class Scheduler implements RadioPolicy {
         }
         boolean awaited = contact.asking.awaitsAnswer();
         contact.heard(items, nowUs);
-        if (awaited && active.stream().noneMatch(other -> other.asking.awaitsAnswer())) {
+        if (awaited && !isAnyAnswerAwaited()) {
             channel.answered(nowUs);
         }
     }
 
-    private Contact contact(Peer peer) {
-        Contact known = contacts.get(peer.address());
-        if (known != null && known.peer == peer) {
-            return known;
+    private boolean isAnyAnswerAwaited() {
+        for (Contact contact : worklist.active()) {
+            if (contact.asking.awaitsAnswer()) {
+                return true;
+            }
         }
-        Contact contact = new Contact(peer, channel, groups, this::activate);
-        contacts.put(peer.address(), contact);
-        return contact;
+        return false;
     }
 
-    private void activate(Contact contact) {
-        if (active.add(contact)) {
-            resting.remove(contact);
+    private Contact contact(Peer peer) {
+        while (contacts.size() <= peer.place()) {
+            contacts.add(null);
         }
+        Contact contact = contacts.get(peer.place());
+        if (contact == null) {
+            contact = new Contact(peer, channel, groups, worklist);
+            contacts.set(peer.place(), contact);
+        }
+        return contact;
     }
 
     private void planSoon() {
@@ -154,47 +156,21 @@ public final class Scheduler implements RadioPolicy {
         timerUs = Contact.NEVER;
         long nowUs = loop.nowUs();
         channel.review(locked.size(), nowUs);
-        List<Contact> asked = new ArrayList<>();
-        List<Contact> told = new ArrayList<>();
-        long againUs = Contact.NEVER;
-        while (!resting.isEmpty() && resting.first().restsUntilUs <= nowUs) {
-            active.add(resting.pollFirst());
+        asked.clear();
+        told.clear();
+        worklist.review(asked, told, nowUs);
+        long againUs = worklist.nextUs();
+        for (Contact contact : worklist.active()) {
+            againUs = Math.min(againUs, nextLookUs(contact, nowUs));
         }
-        for (Iterator<Contact> each = active.iterator(); each.hasNext(); ) {
-            Contact contact = each.next();
-            contact.restsUntilUs = contact.peer.isServed() ? list(contact, asked, told, nowUs) : Contact.NEVER;
-            if (contact.restsUntilUs <= nowUs) {
-                againUs = Math.min(againUs, nextLookUs(contact, nowUs));
-            } else {
-                each.remove();
-                if (contact.restsUntilUs != Contact.NEVER) {
-                    resting.add(contact);
-                }
-            }
-        }
-        againUs = resting.isEmpty() ? againUs : Math.min(againUs, resting.first().restsUntilUs);
         asked.sort(Asking.ORDER);
         RightOfWay.pressOverduePolls(asked);
         channel.setAsked(asked);
-        markCrowds(asked);
-        offerNaps(asked, told, nowUs);
+        markCrowds();
+        offerNaps(nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
         caller.call(asked, told, nowUs);
         planAt(Math.max(nowUs + 1, Math.min(againUs, framer.send(asked, told, nowUs))));
-    }
-
-    /** Puts the device on the lists that it belongs on, and gives the time until which it can be left alone. */
-    private static long list(Contact contact, List<Contact> asked, List<Contact> told, long nowUs) {
-        contact.review(nowUs);
-        boolean asks = contact.asking.rank() != Rank.NONE;
-        boolean tells = !contact.telling.isIdle(nowUs) || contact.peer.hasReplies();
-        if (asks) {
-            asked.add(contact);
-        }
-        if (tells) {
-            told.add(contact);
-        }
-        return asks || tells ? nowUs : contact.telling.pollsUs();
     }
 
     private long nextLookUs(Contact contact, long nowUs) {
@@ -207,7 +183,7 @@ public final class Scheduler implements RadioPolicy {
     }
 
     /** Lets those that have voted sleep until their transaction's last device next listens by itself. */
-    private void offerNaps(List<Contact> asked, List<Contact> told, long nowUs) {
+    private void offerNaps(long nowUs) {
         Map<Long, Long> untilUs = new HashMap<>(0);
         for (Contact contact : asked) {
             if (!contact.peer.hearsCalls() && contact.asking.wantsVote()) {
@@ -221,7 +197,7 @@ public final class Scheduler implements RadioPolicy {
             long napUs = Math.min(untilUs.getOrDefault(contact.transaction, nowUs) - nowUs, LONGEST_NAP_US);
             if (napUs > SHORTEST_NAP_US && contact.mayNap(nowUs)) {
                 contact.telling.nap(nowUs + napUs);
-                activate(contact);
+                contact.stir();
                 if (!told.contains(contact)) {
                     told.add(contact);
                 }
@@ -230,7 +206,7 @@ public final class Scheduler implements RadioPolicy {
     }
 
     /** A transaction with many devices in this cell takes so long that they sleep between their votes and its outcome. */
-    private static void markCrowds(List<Contact> asked) {
+    private void markCrowds() {
         if (asked.size() < Contact.WIDE) {
             return;
         }
@@ -245,6 +221,7 @@ public final class Scheduler implements RadioPolicy {
             for (Part part : contact.peer.parts()) {
                 if (sizes.getOrDefault(part.effort().getTransaction(), 0) >= Contact.WIDE) {
                     part.setOfCrowd();
+                    contact.telling.changed();
                 }
             }
         }

@@ -78,6 +78,10 @@ final class Telling {
         this.owed = new OwedOutcomes(contact);
     }
 
+    void changed() {
+        owed.changed();
+    }
+
     void review(long nowUs) {
         boolean logged = peer.takeLoggedNews();
         logs |= logged;

@@ -44,8 +44,8 @@ public final class Tuning {
 
     private final Map<Column, Map<Knob, Double>> table;
 
-    /** By hops, and then by load, with the values for bursts last. */
-    private final Values[][] blends = new Values[FAR_HOPS][STEPS + 2];
+    /** By load, with the values for bursts last, and then by hops. */
+    private final Values[][] blends = new Values[STEPS + 2][FAR_HOPS];
 
     private final Values swamped;
 
@@ -75,7 +75,7 @@ public final class Tuning {
         swamped = new Values(requireNonNull(table.get(Column.SWAMPED)));
         for (int hops = 1; hops <= FAR_HOPS; hops++) {
             for (int step = 0; step <= STEPS + 1; step++) {
-                blends[hops - 1][step] = blend(step, (hops - 1.0) / (FAR_HOPS - 1));
+                blends[step][hops - 1] = blend(step, (hops - 1.0) / (FAR_HOPS - 1));
             }
         }
     }
@@ -122,10 +122,14 @@ public final class Tuning {
         return swamped;
     }
 
-    Values at(double load, boolean inBursts, int hops) {
+    /** Names the blend for these conditions. */
+    static int step(double load, boolean inBursts) {
         double crowding = Math.max(0, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD));
-        return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][
-                inBursts ? STEPS + 1 : (int) Math.min(STEPS, Math.round(crowding * CROWDED_STEP))];
+        return inBursts ? STEPS + 1 : (int) Math.min(STEPS, Math.round(crowding * CROWDED_STEP));
+    }
+
+    Values at(int step, int hops) {
+        return blends[step][Math.max(1, Math.min(hops, FAR_HOPS)) - 1];
     }
 
     @Override

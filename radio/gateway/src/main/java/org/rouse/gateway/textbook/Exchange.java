@@ -1,6 +1,7 @@
 package org.rouse.gateway.textbook;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -221,7 +222,7 @@ final class Exchange {
 
     /** A locked device listens for some of every second, so a late outcome is repeated outside its windows too. */
     private boolean mayBeWaiting(long nowUs) {
-        return peer.parts().stream()
+        return Arrays.stream(peer.parts())
                 .anyMatch(part -> part.isOutcome() && nowUs - part.sinceUs() < LOCKED_LISTENS_FOR_US);
     }
 
@@ -231,7 +232,7 @@ final class Exchange {
     }
 
     private boolean isOwedOutcome() {
-        return peer.parts().stream().anyMatch(Part::isOutcome);
+        return peer.hasPart(Part::isOutcome);
     }
 
     /** Its turn on the wake channel has come. */
@@ -254,7 +255,7 @@ final class Exchange {
 
     /** The floor releases every number below it, so one item does for a run of aborts. */
     private void sendFloor() {
-        List<Part> below = peer.parts().stream()
+        List<Part> below = Arrays.stream(peer.parts())
                 .filter(part -> part.stage() == Stage.RELEASING && part.number() < peer.floor())
                 .toList();
         if (below.size() > 1) {

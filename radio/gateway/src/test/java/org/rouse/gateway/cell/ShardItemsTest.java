@@ -88,6 +88,6 @@ class ShardItemsTest {
                 peer,
                 ShardItem.newBuilder().setFloor(number).setPrepare(prepare).build(),
                 nowUs);
-        peer.parts().forEach(Part::mayHaveLocked);
+        List.of(peer.parts()).forEach(Part::mayHaveLocked);
     }
 }
