@@ -33,9 +33,7 @@ public record BareOutcome(boolean commits, @Nullable Value value, boolean logs) 
     }
 
     byte[] encodedInFull(Subject subject) {
-        DownlinkPacker packer = new DownlinkPacker(Integer.MAX_VALUE);
-        inFull(subject).forEach(packer::add);
-        return packer.payload();
+        return DownlinkPacker.encode(inFull(subject));
     }
 
     /** Says that so many devices have this outcome. */

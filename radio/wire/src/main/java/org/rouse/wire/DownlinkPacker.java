@@ -71,6 +71,15 @@ public final class DownlinkPacker {
         this.version = version;
     }
 
+    /** The bytes of these items, however many. */
+    static byte[] encode(List<Downlink> items) {
+        DownlinkPacker packer = new DownlinkPacker(Integer.MAX_VALUE);
+        for (Downlink item : items) {
+            packer.write(item);
+        }
+        return packer.payload();
+    }
+
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
     public boolean add(Downlink item) {
         return addAll(List.of(item));
@@ -80,7 +89,7 @@ public final class DownlinkPacker {
     public boolean add(BareOutcome outcome, BareOutcome.Subject subject, List<Downlink> otherwise) {
         if (version != GatewayLink.VERSION
                 || bareFor(subject.device()) != null
-                || TaggedItems.addresses(items).contains(subject.device())) {
+                || TaggedItems.names(items, items.size(), subject.device())) {
             return addAll(otherwise);
         }
         List<Bare> run = bare.computeIfAbsent(outcome, first -> new ArrayList<>());
@@ -106,7 +115,9 @@ public final class DownlinkPacker {
             items.addAll(earlier.otherwise);
         }
         items.addAll(more);
-        items.subList(itemsBefore, items.size()).forEach(this::write);
+        for (int place = itemsBefore; place < items.size(); place++) {
+write(items.get(place));
+}
         if (fits()) {
             return true;
         }
@@ -168,7 +179,7 @@ public final class DownlinkPacker {
     /** Notes the new size if it does. */
     private boolean fits() {
         int itemBytes = out.size();
-        int tags = TaggedItems.addresses(items).size();
+        int tags = TaggedItems.countAddresses(items);
         for (Map.Entry<BareOutcome, List<Bare>> run : bare.entrySet()) {
             run.getKey().writeRuns(out, run.getValue().size());
             tags += run.getValue().size();

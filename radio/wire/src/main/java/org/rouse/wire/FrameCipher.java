@@ -3,12 +3,17 @@ package org.rouse.wire;
 import java.util.Arrays;
 import java.util.Optional;
 import javax.crypto.SecretKey;
+import org.bouncycastle.crypto.BlockCipher;
+import org.bouncycastle.crypto.CipherParameters;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.engines.AESEngine;
 import org.bouncycastle.crypto.modes.CCMBlockCipher;
 import org.bouncycastle.crypto.modes.CCMModeCipher;
+import org.bouncycastle.crypto.modes.CTRModeCipher;
+import org.bouncycastle.crypto.modes.SICBlockCipher;
 import org.bouncycastle.crypto.params.AEADParameters;
 import org.bouncycastle.crypto.params.KeyParameter;
+import org.bouncycastle.crypto.params.ParametersWithIV;
 
 /** AES-128-CCM with a 13-byte nonce and a 4-byte tag, as IEEE 802.15.4 radios have in hardware. */
 final class FrameCipher {
@@ -16,10 +21,13 @@ final class FrameCipher {
 
     static final int TAG_BYTES = 4;
 
-    private final KeyParameter key;
+    private static final int BLOCK_BYTES = 16;
+    private static final int NONCE_BYTES = 13;
+
+    private final KeyedAes aes;
 
     FrameCipher(SecretKey key) {
-        this.key = new KeyParameter(key.getEncoded());
+        aes = new KeyedAes(key);
     }
 
     /**
@@ -48,7 +56,16 @@ final class FrameCipher {
 
     /** Encrypts or decrypts with no tag. CCM works in counter mode, which undoes itself. */
     byte[] mask(byte[] nonce, byte[] input) {
-        return Arrays.copyOf(encrypt(nonce, input, NOTHING), input.length);
+        // RFC 3610's first counter block: the counter's width less one, the nonce, and a counter of one.
+        byte[] counter = new byte[BLOCK_BYTES];
+        counter[0] = BLOCK_BYTES - NONCE_BYTES - 2;
+        System.arraycopy(nonce, 0, counter, 1, NONCE_BYTES);
+        counter[BLOCK_BYTES - 1] = 1;
+        CTRModeCipher ctr = SICBlockCipher.newInstance(aes);
+        ctr.init(true, new ParametersWithIV(null, counter));
+        byte[] output = new byte[input.length];
+        ctr.processBytes(input, 0, input.length, output, 0);
+        return output;
     }
 
     /** It only authenticates, so its nonce may come again with other bytes. */
@@ -65,10 +82,47 @@ final class FrameCipher {
     }
 
     private byte[] run(boolean sealing, byte[] nonce, byte[] input, byte[] unsent) throws InvalidCipherTextException {
-        CCMModeCipher ccm = CCMBlockCipher.newInstance(AESEngine.newInstance());
-        ccm.init(sealing, new AEADParameters(key, TAG_BYTES * 8, nonce, unsent));
+        CCMModeCipher ccm = CCMBlockCipher.newInstance(aes);
+        ccm.init(sealing, new AEADParameters(aes.key, TAG_BYTES * 8, nonce, unsent));
         byte[] output = new byte[ccm.getOutputSize(input.length)];
         ccm.doFinal(output, ccm.processBytes(input, 0, input.length, output, 0));
         return output;
+    }
+
+    /** AES whose key schedule is made once. The library's CCM would make it twice for each frame, and only ever encrypts with it. */
+    private static final class KeyedAes implements BlockCipher {
+        private final BlockCipher engine = AESEngine.newInstance();
+
+        private final KeyParameter key;
+
+        KeyedAes(SecretKey secret) {
+            key = new KeyParameter(secret.getEncoded());
+            engine.init(true, key);
+        }
+
+        @Override
+        public void init(boolean encrypts, CipherParameters given) {
+            if (!encrypts || !key.equals(given)) {
+                throw new IllegalArgumentException("this cipher only encrypts, with the key that it has");
+            }
+        }
+
+        @Override
+        public String getAlgorithmName() {
+            return engine.getAlgorithmName();
+        }
+
+        @Override
+        public int getBlockSize() {
+            return BLOCK_BYTES;
+        }
+
+        @Override
+        public int processBlock(byte[] in, int inOffset, byte[] out, int outOffset) {
+            return engine.processBlock(in, inOffset, out, outOffset);
+        }
+
+        @Override
+        public void reset() {}
     }
 }

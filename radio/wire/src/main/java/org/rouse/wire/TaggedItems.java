@@ -21,12 +21,31 @@ record TaggedItems(List<BareOutcome> bare, List<Downlink> items, Bytes encoded, 
     /** Those that the items name, {@link Downlink#EVERYONE} too, in the order in which they first do. */
     static List<Integer> addresses(List<Downlink> items) {
         List<Integer> addresses = new ArrayList<>();
-        for (Downlink item : items) {
-            if (!addresses.contains(item.device())) {
-                addresses.add(item.device());
+        for (int place = 0; place < items.size(); place++) {
+            int address = items.get(place).device();
+            if (!names(items, place, address)) {
+                addresses.add(address);
             }
         }
         return addresses;
+    }
+
+    static int countAddresses(List<Downlink> items) {
+        int count = 0;
+        for (int place = 0; place < items.size(); place++) {
+            count += names(items, place, items.get(place).device()) ? 0 : 1;
+        }
+        return count;
+    }
+
+    /** Whether one of the first so many items names the address. */
+    static boolean names(List<Downlink> items, int first, int address) {
+        for (int place = first - 1; place >= 0; place--) {
+            if (items.get(place).device() == address) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** What the tags add to the payload. */
@@ -39,11 +58,10 @@ record TaggedItems(List<BareOutcome> bare, List<Downlink> items, Bytes encoded, 
         ByteReader in = new ByteReader(plain);
         List<BareOutcome> bare = BareOutcome.readRuns(in, plain);
         int start = plain.length - in.remaining();
-        List<Downlink> items = DownlinkParser.parse(
-                in, read -> bytesOfTags(bare.size() + addresses(read).size()));
+        List<Downlink> items = DownlinkParser.parse(in, read -> bytesOfTags(bare.size() + countAddresses(read)));
         Bytes encoded = new Bytes(Arrays.copyOfRange(plain, start, plain.length - in.remaining()));
         List<Integer> tags = new ArrayList<>(List.of(firstTag));
-        for (int left = bare.size() + addresses(items).size() - 1; left > 0; left--) {
+        for (int left = bare.size() + countAddresses(items) - 1; left > 0; left--) {
             tags.add((int) in.fixed(FrameCipher.TAG_BYTES));
         }
         return new TaggedItems(bare, items, encoded, tags);
@@ -58,7 +76,9 @@ record TaggedItems(List<BareOutcome> bare, List<Downlink> items, Bytes encoded, 
             place += devices;
         }
         out.bytes(encoded.toArray());
-        tags.stream().skip(1).forEach(tag -> out.fixed(tag, FrameCipher.TAG_BYTES));
+        for (int place = 1; place < tags.size(); place++) {
+            out.fixed(tags.get(place), FrameCipher.TAG_BYTES);
+        }
         byte[] payload = cell.mask(Nonces.downlink(version, epoch, counter), out.toArray());
         return new Frame(epoch, counter, tags.isEmpty() ? 0 : tags.get(0), payload);
     }
