@@ -116,8 +116,8 @@ public final class DownlinkPacker {
         }
         items.addAll(more);
         for (int place = itemsBefore; place < items.size(); place++) {
-write(items.get(place));
-}
+            write(items.get(place));
+        }
         if (fits()) {
             return true;
         }
@@ -242,7 +242,7 @@ write(items.get(place));
     private void writePrepare(Downlink.Prepare prepare) {
         boolean hasFloor = prepare.floor() != prepare.number();
         boolean hasAsk = prepare.ask() != 0;
-        boolean hasHints = !prepare.hints().equals(hints);
+        boolean hasHints = prepare.hints().toByte() != hints.toByte();
         boolean sameOps = prepare.ops().equals(ops);
         int flags = (hasFloor ? PREPARE_FLOOR : 0)
                 | (hasAsk ? PREPARE_ASK : 0)

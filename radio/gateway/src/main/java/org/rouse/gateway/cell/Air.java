@@ -1,7 +1,7 @@
 package org.rouse.gateway.cell;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Brief;
@@ -172,9 +172,10 @@ public final class Air {
     }
 
     private void age() {
-        if (loop.nowUs() > agedUs) {
-            recentAirtimeUs *= StrictMath.exp((double) (agedUs - loop.nowUs()) / USE_MEMORY_US);
-            agedUs = loop.nowUs();
+        long nowUs = loop.nowUs();
+        if (nowUs > agedUs) {
+            recentAirtimeUs *= StrictMath.exp((double) (agedUs - nowUs) / USE_MEMORY_US);
+            agedUs = nowUs;
         }
     }
 

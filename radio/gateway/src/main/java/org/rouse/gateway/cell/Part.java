@@ -71,6 +71,7 @@ public final class Part {
     private boolean ofCrowd;
     private boolean mayMove = true;
     private boolean wasTentative;
+    private boolean coverable;
 
     /** Whether the device has shown that it has the part's ops. */
     private boolean opsKnown;
@@ -194,7 +195,7 @@ public final class Part {
 
     /** Whether a device that answers a wake call could make its prepare needless. */
     public boolean mayBeCovered() {
-        return stage == Stage.ASKING && !isRefresh() && Cover.couldCover(ops);
+        return stage == Stage.ASKING && !isRefresh() && coverable;
     }
 
     /** The device has been called, and may have locked this number by itself. */
@@ -279,6 +280,7 @@ public final class Part {
         // A number that the log never had may come again for another part.
         ops = newOps;
         pieces = List.of();
+        coverable = Cover.couldCover(ops);
         mayMove = ops.isEmpty();
         for (Op op : ops) {
             mayMove |= op.writes() && !(op instanceof Op.GetEvent);

@@ -28,7 +28,11 @@ public final class Translation {
         if (ops.isEmpty() || ops.size() > Downlink.Prepare.MAX_OPS) {
             throw new IllegalArgumentException("a part cannot have " + ops.size() + " ops");
         }
-        return ops.stream().map(Translation::op).toList();
+        Op[] translated = new Op[ops.size()];
+        for (int place = 0; place < translated.length; place++) {
+            translated[place] = op(ops.get(place));
+        }
+        return List.of(translated);
     }
 
     public static List<Sample> samples(List<Uplink.Sample> report) {

@@ -39,7 +39,8 @@ final class Channel {
     private final Air air;
     private final Tuning tuning;
     private int step;
-private int usualStep;
+    private int usualStep;
+    private double use;
     private double pressure;
     private boolean inBursts;
     private boolean backlogged;
@@ -63,15 +64,16 @@ private int usualStep;
         backlogged = devicesWaiting > 2 * Contact.WIDE;
         // The values for a full channel rest on its queue, and do not suit one whose frames collide.
         double most = timing().contention() > 0 ? Tuning.CROWDED_LOAD : Double.MAX_VALUE;
-        double load = Math.min(air.use(), most);
+        use = air.use();
+        double load = Math.min(use, most);
         double farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS)
                 ? 0
                 : Math.max(0, Math.min(1, timing().meanHops() - 2));
-        
+
         pressure = load * (1 + FAR_PRESSURE * farness);
         inBursts = bursts.areLikely();
-step = Tuning.step(load * (1 + FAR_LOAD * farness), inBursts);
-usualStep = Tuning.step(pressure, inBursts);
+        step = Tuning.step(load * (1 + FAR_LOAD * farness), inBursts);
+        usualStep = Tuning.step(pressure, inBursts);
     }
 
     Tuning.Values knobs(int hops) {
@@ -110,8 +112,9 @@ usualStep = Tuning.step(pressure, inBursts);
         return pressure;
     }
 
+    /** As of the start of the plan. */
     double load() {
-        return air.use();
+        return use;
     }
 
     /** When all that is known to be on the channel should be over. */

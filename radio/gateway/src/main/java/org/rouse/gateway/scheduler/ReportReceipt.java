@@ -24,8 +24,11 @@ final class ReportReceipt {
 
     /** When it is worth a call of its own. Until the shard has answered its offer, its room's call may be about to be wanted. */
     long dueUs(long nowUs) {
+        if (lacking(nowUs) < 1) {
+            return NEVER;
+        }
         boolean unanswered = contact.peer.hasUnloggedSamples() || contact.awaitsOutcome();
-        return lacking(nowUs) < 1 ? NEVER : unanswered ? reportedUs + MARGIN_US * 3 / 2 : reportedUs;
+        return unanswered ? reportedUs + MARGIN_US * 3 / 2 : reportedUs;
     }
 
     void called(long endUs) {

@@ -1,6 +1,7 @@
 package org.rouse.gateway.shards;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,7 +24,9 @@ public final class HighWaterMarks {
 
     private final Loop loop;
     private final Consumer<byte[]> disk;
-    private final Map<String, HighWater> bySession = new TreeMap<>();
+    /** By cell, and then by building. */
+    private final Map<String, Map<String, HighWater>> marks = new HashMap<>();
+
     private long writtenUs;
 
     /** @param stored what {@code disk} was last given, or no bytes */
@@ -32,7 +35,12 @@ public final class HighWaterMarks {
         this.disk = disk;
         writtenUs = loop.nowUs();
         try {
-            bySession.putAll(HighWaters.parseFrom(stored).getBySessionMap());
+            HighWaters.parseFrom(stored).getBySessionMap().forEach((key, mark) -> {
+                String[] names = key.split(" ", 2);
+                if (names.length == 2) {
+                    ofCell(names[0]).put(names[1], mark);
+                }
+            });
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("The file with this gateway's highest epochs is damaged, and is begun afresh");
         }
@@ -45,11 +53,12 @@ public final class HighWaterMarks {
 
     /** Its epoch is the cell's, whichever building issued it. */
     HighWater of(String cell, String building) {
-        int epoch = bySession.entrySet().stream()
-                .filter(mark -> mark.getKey().startsWith(key(cell, "")))
-                .mapToInt(mark -> mark.getValue().getEpoch())
-                .reduce(0, Math::max);
-        return own(cell, building).toBuilder().setEpoch(epoch).build();
+        HighWater own = own(cell, building);
+        int epoch = 0;
+        for (HighWater mark : ofCell(cell).values()) {
+            epoch = Math.max(epoch, mark.getEpoch());
+        }
+        return epoch == own.getEpoch() ? own : own.toBuilder().setEpoch(epoch).build();
     }
 
     void raise(String cell, String building, int epoch, long term, long number) {
@@ -58,25 +67,28 @@ public final class HighWaterMarks {
         if (!isRare && number <= was.getNumber()) {
             return;
         }
-        bySession.put(
-                key(cell, building),
-                HighWater.newBuilder()
-                        .setEpoch(Math.max(epoch, was.getEpoch()))
-                        .setTerm(Math.max(term, was.getTerm()))
-                        .setNumber(Math.max(number, was.getNumber()))
-                        .build());
+        ofCell(cell)
+                .put(
+                        building,
+                        HighWater.newBuilder()
+                                .setEpoch(Math.max(epoch, was.getEpoch()))
+                                .setTerm(Math.max(term, was.getTerm()))
+                                .setNumber(Math.max(number, was.getNumber()))
+                                .build());
         if (isRare || loop.nowUs() - writtenUs >= NUMBERS_EVERY_US) {
             writtenUs = loop.nowUs();
+            Map<String, HighWater> bySession = new TreeMap<>();
+            marks.forEach((name, ofCell) -> ofCell.forEach((shard, mark) -> bySession.put(name + " " + shard, mark)));
             disk.accept(
                     HighWaters.newBuilder().putAllBySession(bySession).build().toByteArray());
         }
     }
 
     private HighWater own(String cell, String building) {
-        return bySession.getOrDefault(key(cell, building), HighWater.getDefaultInstance());
+        return ofCell(cell).getOrDefault(building, HighWater.getDefaultInstance());
     }
 
-    private static String key(String cell, String building) {
-        return cell + " " + building;
+    private Map<String, HighWater> ofCell(String cell) {
+        return marks.computeIfAbsent(cell, first -> new HashMap<>(2));
     }
 }
