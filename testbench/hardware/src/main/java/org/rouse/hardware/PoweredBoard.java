@@ -46,7 +46,7 @@ final class PoweredBoard implements Board {
     private @Nullable Firmware firmware;
     private @Nullable List<Consumer<Firmware>> onceAwake;
     private Loop.@Nullable Timer windowEdge;
-    private List<Integer> groups = List.of();
+    private int[] groups = {};
     private boolean hearsCalls = true;
     private int framesQueued;
     private boolean dead;
@@ -127,7 +127,16 @@ final class PoweredBoard implements Board {
         if (address instanceof WakeAddress.Device named) {
             return named.hardwareId() == device.provisioning().hardwareId();
         }
-        return !(address instanceof WakeAddress.Group group) || groups.contains(group.group());
+        return !(address instanceof WakeAddress.Group group) || isIn(group.group());
+    }
+
+    private boolean isIn(int called) {
+        for (int group : groups) {
+            if (group == called) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void wakeFor(Consumer<Firmware> call) {
@@ -257,7 +266,7 @@ final class PoweredBoard implements Board {
         if (newGroups.size() > WakeAddress.MAX_GROUPS_A_DEVICE) {
             throw new IllegalArgumentException("a wake-up receiver holds four groups, not " + newGroups.size());
         }
-        groups = List.copyOf(newGroups);
+        groups = newGroups.stream().mapToInt(Integer::intValue).toArray();
     }
 
     @Override

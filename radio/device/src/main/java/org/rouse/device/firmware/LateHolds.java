@@ -55,8 +55,10 @@ final class LateHolds {
 
     private void noteLocks(long lockedUs) {
         for (Lock lock : memory.locks()) {
-            if (lock.ops().stream().anyMatch(LateHolds::isBriefHold)) {
-                lockedUsByNumber.putIfAbsent(lock.number(), lockedUs);
+            for (Op op : lock.ops()) {
+                if (isBriefHold(op)) {
+                    lockedUsByNumber.putIfAbsent(lock.number(), lockedUs);
+                }
             }
         }
     }

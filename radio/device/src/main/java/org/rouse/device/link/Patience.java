@@ -238,7 +238,7 @@ final class Patience {
 
     /** After the turn's own work. */
     void tick() {
-        long oldest = memory.locks().stream().mapToLong(Lock::number).min().orElse(0);
+        long oldest = memory.lowestLockNumber();
         oldestLockUs = oldest == oldestLock ? oldestLockUs : board.uptimeUs();
         oldestLock = oldest;
         if (!hasSamples() && !hasLocks()) {

@@ -201,8 +201,18 @@ public final class Memory {
         return began.isEmpty() ? Long.MAX_VALUE : began.firstKey();
     }
 
+    /** Zero if it has no lock. */
+    public long lowestLockNumber() {
+        return locks.isEmpty() ? 0 : locks.firstKey();
+    }
+
     public boolean hasOffer() {
-        return locks().stream().anyMatch(lock -> lock.basis() instanceof Lock.Offered);
+        for (Lock lock : locks.values()) {
+            if (lock.basis() instanceof Lock.Offered) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The number that the shard will give out next, unless this device has missed some. */
