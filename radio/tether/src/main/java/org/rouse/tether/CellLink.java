@@ -20,9 +20,11 @@ public final class CellLink {
         this.peer = peer;
     }
 
+    /** Later greetings fall on round times of day, like the heartbeats of a session at rest, so one wake serves a whole process. */
     public void stayAttached(Runnable greeting) {
         greeting.run();
-        loop.after(ATTACH_PERIOD_US, () -> stayAttached(greeting));
+        long pastRoundUs = Math.floorMod(loop.wallUs() + ATTACH_PERIOD_US / 2, ATTACH_PERIOD_US) - ATTACH_PERIOD_US / 2;
+        loop.after(ATTACH_PERIOD_US - pastRoundUs, () -> stayAttached(greeting));
     }
 
     public void send(Datagram.Body body) {
