@@ -10,6 +10,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -27,6 +28,15 @@ final class Sockets extends AbstractScheduledEventExecutor implements IoEventLoo
     static final SocketKind KIND = SocketKind.best();
 
     private static final int TASKS_A_TURN = 1_024;
+
+    static {
+        // Netty's search for leaked buffers fills in a stack trace for every 128th, which took 1 to 2% of a gateway.
+        // Turn it on with
+        // -Dio.netty.leakDetection.level=simple if direct memory grows. See journal/gateway-time.md.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+    }
 
     private final Reactor reactor;
     private final IoHandler handler;
