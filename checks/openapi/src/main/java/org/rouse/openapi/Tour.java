@@ -15,6 +15,7 @@ import org.openapitools.client.model.AcknowledgeAlarmRequest;
 import org.openapitools.client.model.Answer;
 import org.openapitools.client.model.CompareRequest;
 import org.openapitools.client.model.DisableRuleRequest;
+import org.openapitools.client.model.SettingChange;
 import org.openapitools.client.model.Site;
 import org.openapitools.client.model.Token;
 import org.openapitools.client.model.Transaction;
@@ -47,6 +48,8 @@ public final class Tour {
         seen.put("why", api.why(FAN));
         seen.put("getTimeline", api.getTimeline(answer.getTxn()));
         seen.put("listDevices", api.listDevices("lab-2 fan", "b01", null, null, null));
+        seen.put("listSettings", api.listSettings(null, null, null, null));
+        seen.put("changeSetting", api.changeSetting(new SettingChange().key("tour-setting").name("b01/none").value(1).why("a tour")));
         seen.put("listRules", api.listRules(null, null, null, null));
         seen.put("listLocks", api.listLocks(null, null, null));
         seen.put("listBatteries", api.listBatteries(null, null, null));

@@ -24,6 +24,7 @@ import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspect.View;
 import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.RuleRow;
+import org.rouse.messages.proto.SettingRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TimelineRow;
@@ -83,6 +84,10 @@ final class Inspections {
                     byDevice.size() > limit,
                     byDevice.stream().limit(limit).flatMap(List::stream).toList());
         });
+    }
+
+    void settings(Call call) {
+        list(call, View.SETTINGS, Inspection::getSettingsList, Comparator.comparing(SettingRow::getName), "after");
     }
 
     void locks(Call call) {

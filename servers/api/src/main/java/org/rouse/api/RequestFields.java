@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 
@@ -127,6 +129,16 @@ final class RequestFields {
 
     long number(String name, long unlessGiven, long most) {
         return values.hasNonNull(name) ? positive(name, values.get(name).asText(), most) : unlessGiven;
+    }
+
+    /** Null unless it is a JSON number. */
+    @Nullable
+    BigDecimal decimal(String name) {
+        JsonNode value = values.path(name);
+        if (value.isNumber() && !(Double.isFinite(value.doubleValue()) && Limits.allows(value.decimalValue()))) {
+            throw Rejection.invalid(name + " has too many digits");
+        }
+        return value.isNumber() ? value.decimalValue() : null;
     }
 
     boolean truth(String name) {

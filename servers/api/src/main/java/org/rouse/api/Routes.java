@@ -94,6 +94,12 @@ final class Routes {
         router.get("/v1/rules")
                 .handler(
                         forRole(VIEWER, (call, token) -> inspections.apply(call).rules(call)));
+        router.get("/v1/settings")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).settings(call)));
+        router.post("/v1/settings")
+                .handler(forRole(
+                        OPERATOR, (call, token) -> transactions.apply(call).changeSetting(call, token)));
         router.get("/v1/locks")
                 .handler(
                         forRole(VIEWER, (call, token) -> inspections.apply(call).locks(call)));

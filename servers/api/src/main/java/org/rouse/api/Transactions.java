@@ -39,10 +39,21 @@ final class Transactions {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             if (call.request().query() == null) {
                 RequestFields fields = call.order(body, BODY);
-                submit(call, token, fields, fields.text("lines"));
+                submit(call, token, fields, fields.text("lines"), "");
             } else {
-                submit(call, token, call.noteReason(call.query(QUERY)), text(body));
+                submit(call, token, call.noteReason(call.query(QUERY)), text(body), "");
             }
+        });
+    }
+
+    void changeSetting(Call call, TokenGrant token) {
+        call.readBody(ApiLimits.BODY_BYTES, body -> {
+            RequestFields fields = call.order(body, SettingOrders.FIELDS);
+            String name = RequestFields.name(fields.text("name"));
+            if (call.why().isBlank()) {
+                throw Rejection.invalid("why is missing; a setpoint or schedule is changed only with a reason");
+            }
+            submit(call, token, fields, SettingOrders.lines(name, fields), name);
         });
     }
 
@@ -67,7 +78,7 @@ final class Transactions {
         });
     }
 
-    private void submit(Call call, TokenGrant token, RequestFields fields, String lines) {
+    private void submit(Call call, TokenGrant token, RequestFields fields, String lines, String setting) {
         long receivedNs = System.nanoTime();
         Priority priority = fields.choice("priority", Priority.NORMAL);
         if (priority == Priority.SAFETY && !token.safety()) {
@@ -80,6 +91,7 @@ final class Transactions {
         Submit submit = Submit.newBuilder()
                 .setKey(key(fields))
                 .setLines(lines)
+                .setSetting(setting)
                 .setBy(token.name())
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority))

@@ -177,6 +177,30 @@ paths:
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    get:
+      operationId: listSettings
+      summary: Setpoints and schedules by name.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {$ref: "#/components/parameters/After"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeSetting
+      summary: Change a setpoint or a schedule, as a transaction. A value that it does not take aborts with nok. Needs the role operator.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SettingChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/locks:
     get:
       operationId: listLocks
@@ -620,10 +644,41 @@ components:
         name: {type: string}
         building: {type: string}
         priority: {type: string}
-        state: {type: string, enum: [enabled, disabled, throttled]}
+        state: {type: string, enum: [enabled, disabled, throttled, watching]}
         committed: {type: integer, format: int64}
         aborted: {type: integer, format: int64}
         decided_us: {$ref: "#/components/schemas/TimeUs"}
+    Settings:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/SettingRow"}}}}
+    SettingRow:
+      type: object
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [setpoint, schedule]}
+        value: {nullable: true, description: "A setpoint's number, or whether a schedule is on now."}
+        declared: {description: "The number or the hours in the site's files."}
+        min: {type: number, nullable: true}
+        max: {type: number, nullable: true}
+        unit: {type: string, nullable: true}
+        hours: {type: string, nullable: true}
+        exceptions: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/ExceptionalDates"}}
+    ExceptionalDates:
+      type: object
+      properties:
+        dates: {type: string}
+        hours: {type: string}
+    SettingChange:
+      type: object
+      required: [key, name, why]
+      properties:
+        key: {type: string, description: As for a transaction.}
+        name: {type: string}
+        why: {type: string}
+        value: {description: 'A number, a week such as "mon-fri 06:30-18:30", or with except a day''s hours or "off".'}
+        except: {type: string, description: "The dates of an exception, such as 2027-12-24..2027-12-26."}
+        reset: {type: boolean, description: "In place of value: takes back the last change, or with except that exception."}
     Locks:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -787,7 +842,7 @@ components:
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         building: {type: string}
         txn: {type: string, nullable: true}
-        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed or superseded."}
+        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded or watching."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
         vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}

@@ -25,6 +25,7 @@ import org.rouse.shard.clients.Reads;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.clients.Submissions;
 import org.rouse.shard.clients.Warrants;
+import org.rouse.shard.control.Controls;
 import org.rouse.shard.editing.Changeover;
 import org.rouse.shard.editing.Handovers;
 import org.rouse.shard.editing.RenameGuard;
@@ -81,6 +82,7 @@ final class ShardLeader {
     private final ForeignStarts foreignStarts;
     private final HoldEndings holdEndings;
     private final Firings firings;
+    private final Controls controls;
     private final Feeds feeds;
     private final ClockBag clock;
     private final HealthBag healthBag;
@@ -131,12 +133,13 @@ final class ShardLeader {
         home = new Home(tenure, peers, participant, cells, host::siteMap);
         Watermarks watermarks = new Watermarks(tenure, cells);
         firings = new Firings(tenure, home, watermarks, random);
+        controls = new Controls(tenure, home);
         followUps = new FollowUps(tenure, home, firings::followedUp);
         holdEndings = new HoldEndings(tenure, home);
         foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
         feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
-        healthBag = new HealthBag(tenure, cells, participant, watermarks);
+        healthBag = new HealthBag(tenure, cells, participant, watermarks, controls::bagChanged);
 
         warrants = new Warrants(tenure, host);
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
@@ -334,6 +337,7 @@ final class ShardLeader {
                     health.acknowledge(request.getAcknowledge(), reply);
                     if (tenure.quarantine().followAlarms()) {
                         firings.followPlan();
+                        controls.followPlan();
                     }
                 }
                 case RAISE -> {
@@ -393,6 +397,7 @@ final class ShardLeader {
 
     private void bagChanged(String bag) {
         firings.bagChanged(bag);
+        controls.bagChanged(bag);
         feeds.bagChanged(bag);
     }
 
@@ -408,6 +413,7 @@ final class ShardLeader {
         clock.followPlan();
         healthBag.followPlan();
         firings.followPlan();
+        controls.followPlan();
         inspector.followPlan();
         mender.followPlan();
         handovers.followPlan();
@@ -431,6 +437,7 @@ final class ShardLeader {
         vital("the care of gateways' sessions", cells::tick);
         vital("the clock", clock::tick);
         vital("the bag health", healthBag::tick);
+        deferrable("the loops and derived bags", controls::tick);
         vital("the care of locks and events", participant::tick);
         vital("the care of rounds and deliveries", home::tick);
         deferrable("the watch for alarms", health::tick);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,14 +16,22 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.rules.Derivation;
 import org.rouse.rules.Fitness;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.rules.ScheduleText;
+import org.rouse.rules.WeeklySchedule;
+import org.rouse.rules.matching.LoopTurns;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Tuple;
 
@@ -51,6 +60,9 @@ final class BenchSite {
 
     private final Map<String, BenchBuilding> buildings = new LinkedHashMap<>();
     private final Map<String, BenchDevice> devices = new LinkedHashMap<>();
+    private final BitSet minutes = new BitSet();
+    private final List<Rule> restingLoops = new ArrayList<>();
+    private long changes;
     private final Set<BenchBuilding> changed = new LinkedHashSet<>();
     private final Map<BenchBuilding, List<Alarm>> alarms = new LinkedHashMap<>();
 
@@ -58,18 +70,34 @@ final class BenchSite {
     private final Map<String, Long> unmissed = new HashMap<>();
 
     BenchSite(SitePlans plans, Set<String> named, ZonedDateTime start) {
+        minutes.or(plans.minutes);
         clock = new SkippingClock(
-                start, plans.minutes, () -> buildings.values().forEach(BenchBuilding::beat), this::awaitsADeath);
+                start, minutes, () -> buildings.values().forEach(BenchBuilding::beat), this::awaitsADeath);
         timeline = new TestTimeline(clock);
         for (BuildingPlan plan : plans.around(named)) {
             BenchBuilding building = new BenchBuilding(plan, this);
             buildings.put(plan.getBuilding(), building);
+            plans.loopsOf(plan.getBuilding()).forEach(this::stopAtNextTurn);
             for (DeviceSpec spec : plan.getDevicesList()) {
                 BenchChassis chassis =
                         new BenchChassis(plans.setup(spec.getName()), clock, output -> moved(spec.getName(), output));
                 devices.put(spec.getName(), building.cell(spec.getCell()).add(spec, chassis));
             }
         }
+    }
+
+    /** A shard finds a loop due by polling. After a turn with nothing new, the next would do nothing either. */
+    private void stopAtNextTurn(Rule loop) {
+        long before = changes;
+        clock.pollAt(LoopTurns.nextUs(loop, clock.nowUs()), () -> {
+            if (changes != before
+                    || loop.watchOnly()
+                    || loop.lines().stream().anyMatch(line -> Names.CLOCK.equals(line.bag()))) {
+                stopAtNextTurn(loop);
+            } else {
+                restingLoops.add(loop);
+            }
+        });
     }
 
     void start() {
@@ -147,12 +175,24 @@ final class BenchSite {
 
     void changed(BenchBuilding building) {
         changed.add(building);
+        changes++;
+        restingLoops.forEach(this::stopAtNextTurn);
+        restingLoops.clear();
     }
 
     void decided(Decision decision) {
         if (decision.getOutcome() == Outcome.COMMITTED) {
             clock.noteNews();
-            commitsAndAlarms += decision.hasRule() ? 1 : 0;
+            commitsAndAlarms += decision.hasRule() && !decision.getRule().equals(Derivation.AUTHOR) ? 1 : 0;
+            for (Op op : decision.getOpsList()) {
+                BenchBuilding building = buildings.get(Names.building(op.getBag()));
+                if (building != null
+                        && building.committed().plan().derivations().get(op.getBag()) instanceof WeeklySchedule) {
+                    minutes.or(ScheduleText.minutesOfTheHour(
+                            Protos.tuple(op.getEntry().getTuple()).toString()));
+                    clock.followMinutes();
+                }
+            }
         }
         timeline.add(decision);
         onDecision.accept(decision);

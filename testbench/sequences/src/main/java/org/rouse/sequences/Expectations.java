@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.Names;
+import org.rouse.shard.control.Controls;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -38,7 +39,8 @@ final class Expectations {
     Expectations(BenchSite site) {
         this.site = site;
         site.onDecision = decision -> {
-            if (decision.getOutcome() != Outcome.COMMITTED) {
+            if (decision.getOutcome() != Outcome.COMMITTED
+                    && !decision.getDetail().startsWith(Controls.WOULD_HAVE_COMMITTED)) {
                 (decision.hasKey() ? commandRefusals : refusals).merge(decision.getDetail(), 1L, Long::sum);
                 return;
             }

@@ -3,6 +3,7 @@ package org.rouse.sequences;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
@@ -21,10 +22,13 @@ import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.ScheduleText;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.scenario.Link;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
+import org.rouse.site.StoreBag;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
 
@@ -36,6 +40,7 @@ final class SitePlans {
     final BitSet minutes = new BitSet();
 
     private final Site site;
+    private final Map<String, List<Rule>> loops = new HashMap<>();
     private final Map<String, BuildingPlan> plans = new HashMap<>();
     private final Map<String, Set<String>> neighbours = new HashMap<>();
 
@@ -44,6 +49,11 @@ final class SitePlans {
         PlanCompiler.compile(site, 1, List.of(), List.of(), List.of())
                 .changedPlans()
                 .forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+        for (StoreBag bag : site.bags()) {
+            if (bag.derivation() instanceof WeeklySchedule schedule) {
+                minutes.or(ScheduleText.minutesOfTheHour(schedule.toString()));
+            }
+        }
         for (Rule rule : site.rules()) {
             for (Line line : rule.lines()) {
                 if (line instanceof Line.Seek seek && seek.bag().equals(Names.CLOCK)) {
@@ -51,11 +61,18 @@ final class SitePlans {
                 }
             }
             String home = rule.home();
+            if (rule.isLoop()) {
+                loops.computeIfAbsent(home, any -> new ArrayList<>()).add(rule);
+            }
             for (String building : buildingsOf(rule.lines())) {
                 neighbours.computeIfAbsent(home, any -> new HashSet<>()).add(building);
                 neighbours.computeIfAbsent(building, any -> new HashSet<>()).add(home);
             }
         }
+    }
+
+    List<Rule> loopsOf(String building) {
+        return loops.getOrDefault(building, List.of());
     }
 
     private void noteMinutes(Line.Seek line) {

@@ -82,6 +82,16 @@ final class SkippingClock implements Loop {
         return start.plus(nowUs, ChronoUnit.MICROS);
     }
 
+    /** Makes sure of a poll at this time or just after it, and then runs the task. */
+    void pollAt(long atUs, Runnable task) {
+        timers.add(atUs + SHORTEST_GAP_US, task);
+    }
+
+    /** There are more minutes at which a poll is needed. */
+    void followMinutes() {
+        turnUs = 0;
+    }
+
     void noteNews() {
         newsUs = nowUs;
     }

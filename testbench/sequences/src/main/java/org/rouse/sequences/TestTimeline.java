@@ -11,6 +11,8 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Derivation;
 
 /** The newest steps of a test and what came of them, as a failure shows them. */
 final class TestTimeline {
@@ -52,6 +54,13 @@ final class TestTimeline {
     }
 
     void add(Decision decision) {
+        if (decision.getRule().equals(Derivation.AUTHOR)) {
+            decision.getOpsList().stream()
+                    .filter(op -> op.getVerb() == Verb.PUT)
+                    .forEach(op -> add("  " + op.getBag() + " shows "
+                            + Protos.tuple(op.getEntry().getTuple())));
+            return;
+        }
         String who =
                 decision.hasRule() ? "rule " + decision.getRule() : decision.hasKey() ? "the command" : "a follow-up";
         add("  " + who + (decision.getOutcome() == Outcome.COMMITTED ? " commits" : " aborts, " + refusal(decision)));

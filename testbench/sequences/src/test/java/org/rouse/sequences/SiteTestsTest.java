@@ -169,6 +169,30 @@ class SiteTestsTest {
         assertThat(play("put a/log (0) | expect a/turn (_) for 5m").failure()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "given c/room ('temp', 41) | expect no firing of trial for 59s | expect firing of trial within 2s | expect no firing of trial for 1h | expect none c/jobs (_)",
+                "put c/jobs (1); put c/jobs (2) | expect firing of taker | expect firing of taker | expect no firing of taker | expect c/jobs (1)",
+                "expect c/fan ('speed', 20) within 1m | put c/fan ('speed', 9) | expect c/fan ('speed', 20) within 1m | expect nothing for 1d",
+                "wait 2m | given c/room is faulty | put c/fan ('speed', 9) | expect c/fan ('speed', 9) for 1h",
+                "priority manual hold b/fan ('speed', 99) for 5h | put b/on (1) | expect b/fan ('speed', in 1..3) within 302m | expect b/fan ('speed', < 9) for 5m",
+            })
+    void loopsAndRulesThatOnlyWatchDoAsTheManualSays(String lines) throws IOException {
+        write("rules/b.rules", """
+                bag c/jobs
+                bag b/on
+                rule trial; watch only; when for 1m; rd c/room ("temp", > 40); do; put c/jobs (1); end
+                rule taker; watch only; when; get c/jobs (?n); do; put c/fan ("speed", ?n); end
+                rule steady; every 1m; when; none c/room ("temp", > 45); do; put c/fan ("speed", 20); end
+                rule ramp; every 1m; when; rd b/on (1); do
+                  let ?speed = pi(1, gain 1, integral 1m, min 0, max 50); put b/fan ("speed", round(?speed))
+                end
+                """);
+
+        aTrueTestPasses(lines);
+    }
+
     @Test
     void aRuleThatAnInterlockRefusesDoesNotStandInForACommandThatCommits() throws IOException {
         write("rules/b.rules", """

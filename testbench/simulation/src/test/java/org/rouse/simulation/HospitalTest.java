@@ -100,6 +100,61 @@ class HospitalTest {
         assertThat(levels(plant, "fan", 4, 14, 24, 34, 64, 68)).containsExactly(40, 100, 0, 100, 100, 40);
     }
 
+    @RepeatedTest(SEEDS)
+    void aBoxGoesOnFromItsIntegralAfterAFailoverAndStopsHeatingBlind(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("g36-vav", "h", run.getCurrentRepetition(), out);
+
+        assertThat(levels(plant, "vav-1/box.flow", 40, 69, 110, 170, 239))
+                .isSorted()
+                .last()
+                .matches(flow -> flow >= 570 && flow <= 595);
+        assertThat(plant.at(129).of("vav-2/box.valve")).isGreaterThan(40);
+        assertThat(plant.at(239).of("vav-2/box.valve")).isZero();
+    }
+
+    @RepeatedTest(SEEDS)
+    void thePressureRespondsToStarvedBoxesAndTheAirIsTrimmed(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("trim-and-respond", "h/ahu", run.getCurrentRepetition(), out);
+
+        List<Double> pressures = plant.commands("static");
+        assertThat(IntStream.range(1, pressures.size())
+                        .mapToLong(at -> Math.round(100 * (pressures.get(at) - pressures.get(at - 1)))))
+                .contains(7L)
+                .endsWith(1L);
+        assertThat(plant.commands("supply-temp")).isSorted().hasSizeGreaterThan(2);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLabsSupplyFollowsTheHoodsThatCanBeHeard(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("lab-tracking", "h/lab-1", run.getCurrentRepetition(), out);
+
+        assertThat(levels(plant, "supply", 4, 9, 19, 109)).containsExactly(500, 900, 1350, 750);
+    }
+
+    @RepeatedTest(SEEDS)
+    void onlyATheatreThatIsKnownToBeEmptyStaysSetBack(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("theatre-setback", "h", run.getCurrentRepetition(), out);
+
+        assertThat(levels(plant, "theatre-1/box", 1855, 1880, 1975)).containsExactly(20, 6, 6);
+        assertThat(levels(plant, "theatre-2/box", 1855, 1880, 1975)).containsExactly(20, 6, 20);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSoundPumpTakesTheDutyFromAFailedOne(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("lead-lag-by-hours", "h/chw", run.getCurrentRepetition(), out);
+
+        assertThat(plant.at(14).of("pump-1")).isEqualTo(1);
+        assertThat(levels(plant, "pump-2", 59, 79, 119)).containsExactly(0, 1, 1);
+    }
+
+    @RepeatedTest(SEEDS)
+    void shedLoadsComeBackOneByOneThroughAFailover(RepetitionInfo run) {
+        OutputTrace plant = OutputTrace.of("staggered-restart", "h", run.getCurrentRepetition(), out);
+
+        assertThat(levels(plant, "offices/unit", 24, 30, 94, 99)).containsExactly(1, 0, 0, 1);
+        assertThat(levels(plant, "laundry/unit", 14, 20, 124, 135)).containsExactly(1, 0, 0, 1);
+    }
+
     private static List<Integer> levels(OutputTrace plant, String device, int... seconds) {
         return IntStream.of(seconds)
                 .mapToObj(second -> plant.at(second).of(device))

@@ -18,9 +18,10 @@ import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Value;
+import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.report.Report;
 
-/** Where the outputs of an example stood throughout one run of its scenario. Each of its devices has at most one. */
+/** Where the outputs of an example stood throughout one run of its scenario. Where a device has several, one is named as {@code box.flow}. */
 final class OutputTrace {
     private final RunRecord record;
     private final String zone;
@@ -48,6 +49,7 @@ final class OutputTrace {
             for (Point point : device.points()) {
                 if (point.role() == Point.Role.ACTUATOR) {
                     initial.put(device.name(), requireNonNull(point.initial()));
+                    initial.put(device.name() + "." + point.name(), point.initial());
                 }
             }
         }
@@ -74,6 +76,16 @@ final class OutputTrace {
         }
     }
 
+    /** The numbers that a point was moved to, in their order. */
+    List<Double> commands(String point) {
+        return acts().stream()
+                .filter(act -> DeviceHistory.point(act.tuple()).equals(point))
+                .map(act -> ((Value.Decimal) requireNonNull(act.tuple()).get(1))
+                        .number()
+                        .doubleValue())
+                .toList();
+    }
+
     /** The seconds in which the rule committed. */
     List<Long> firings(String rule) {
         return record.transactions().stream()
@@ -94,6 +106,9 @@ final class OutputTrace {
         Map<String, Value> outputs = new HashMap<>(initial);
         acts.forEach(
                 act -> outputs.put(act.device(), requireNonNull(act.tuple()).get(1)));
+        acts.forEach(act -> outputs.put(
+                act.device() + "." + DeviceHistory.point(act.tuple()),
+                requireNonNull(act.tuple()).get(1)));
         return device -> {
             Value value = requireNonNull(outputs.get(zone + device), device);
             return value instanceof Value.Bool bool

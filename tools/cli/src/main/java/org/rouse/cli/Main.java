@@ -20,6 +20,8 @@ import org.rouse.cli.bags.HoldsCommand;
 import org.rouse.cli.bags.OutcomeCommand;
 import org.rouse.cli.bags.PutCommand;
 import org.rouse.cli.bags.RdCommand;
+import org.rouse.cli.bags.SetCommand;
+import org.rouse.cli.bags.SettingsCommand;
 import org.rouse.cli.bags.TxnCommand;
 import org.rouse.cli.mending.BackupCommand;
 import org.rouse.cli.mending.CompareCommand;
@@ -116,6 +118,8 @@ public final class Main {
         commands.put("alarms", AlarmsCommand.class);
         commands.put("why", WhyCommand.class);
         commands.put("history", HistoryCommand.class);
+        commands.put("settings", SettingsCommand.class);
+        commands.put("set", SetCommand.class);
         commands.put("holds", HoldsCommand.class);
         commands.put("batteries", BatteriesCommand.class);
         commands.put("rd", RdCommand.class);

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -273,6 +274,27 @@ public final class RouseClient {
     /** The oldest locks and pending parts of a building. */
     public Rows<BagLock> locks(String building, int limit) {
         return page("/v1/locks?limit=" + limit + "&building=" + encode(building), BagLock.class);
+    }
+
+    /** Setpoints and schedules in order of name, after this one. */
+    public Rows<SettingState> settings(String search, String after, int limit) {
+        return page(
+                "/v1/settings?limit=" + limit + "&after=" + encode(after) + "&search=" + encode(search),
+                SettingState.class);
+    }
+
+    /**
+     * Changes a setpoint or a schedule, which needs a reason: see {@link #because}.
+     *
+     * @param value a number or hours; null takes an earlier change back
+     * @param except the dates that the hours are for, or null for the week
+     */
+    public Answer set(String name, @Nullable Object value, @Nullable String except) {
+        Map<String, Object> order =
+                new HashMap<>(Map.of("key", UUID.randomUUID().toString(), "name", name));
+        order.putAll(value == null ? Map.of("reset", true) : Map.of("value", value));
+        order.putAll(except == null ? Map.of() : Map.of("except", except));
+        return call("POST", "/v1/settings", order, TRY, Duration.ZERO, Answer.class);
     }
 
     public Maintenance maintenance() {

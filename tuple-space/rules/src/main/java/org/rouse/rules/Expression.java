@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
 
 /** A value worked out from literals and bound variables. */
@@ -57,7 +58,7 @@ public sealed interface Expression {
         }
     }
 
-    /** An operator or function applied to numbers. */
+    /** An operator or function with its operands, of which it works out only those that it needs. */
     record Operation(Operator operator, List<Expression> operands) implements Expression {
         public Operation {
             operands = List.copyOf(operands);
@@ -65,6 +66,30 @@ public sealed interface Expression {
 
         @Override
         public Value evaluate(Map<String, Value> bindings) {
+            Relation relation = operator.relation();
+            if (relation != null) {
+                return Value.of(relation.holds(
+                        operands.get(0).evaluate(bindings), operands.get(1).evaluate(bindings)));
+            }
+            return switch (operator) {
+                case AND -> Value.of(isTrue(0, bindings) && (operands.size() == 1 || isTrue(1, bindings)));
+                case OR -> Value.of(isTrue(0, bindings) || isTrue(1, bindings));
+                case NOT -> Value.of(!isTrue(0, bindings));
+                case CHOOSE -> operands.get(isTrue(0, bindings) ? 1 : 2).evaluate(bindings);
+                case PI -> Value.of(new PiBlock(this).step(bindings).output());
+                default -> Value.of(operator.apply(numbers(bindings)));
+            };
+        }
+
+        boolean isTrue(int operand, Map<String, Value> bindings) {
+            Value value = operands.get(operand).evaluate(bindings);
+            if (!(value instanceof Value.Bool bool)) {
+                throw new ArithmeticException("a condition is true or false, and " + value + " is neither");
+            }
+            return bool.truth();
+        }
+
+        List<BigDecimal> numbers(Map<String, Value> bindings) {
             List<BigDecimal> numbers = new ArrayList<>(operands.size());
             for (Expression operand : operands) {
                 Value value = operand.evaluate(bindings);
@@ -73,7 +98,7 @@ public sealed interface Expression {
                 }
                 numbers.add(decimal.number());
             }
-            return Value.of(operator.apply(numbers));
+            return numbers;
         }
 
         @Override

@@ -31,6 +31,11 @@ public enum Fitness {
         return null;
     }
 
+    /** Whether the last reading of such a device may be taken for the room's. */
+    public boolean isTrusted() {
+        return this == OK || this == LOW_BATTERY;
+    }
+
     public Tuple tuple(String device) {
         return Tuple.point(device, word);
     }

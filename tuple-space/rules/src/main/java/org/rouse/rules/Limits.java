@@ -48,6 +48,11 @@ public final class Limits {
     public static final Duration DEADLINE = Duration.ofSeconds(25);
     /** The longest {@code when for} or {@code at most every}. */
     public static final Duration DWELL = Duration.ofDays(366);
+    /** The time of {@code every}. */
+    public static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+
+    public static final Duration LONGEST_PERIOD = Duration.ofDays(1);
+
     /** How often {@code then} may stand in one transaction. */
     public static final int STAGES = 8;
     /** The time of a timed {@code hold}. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Relation;
@@ -26,6 +27,22 @@ public sealed interface Line {
     /** How often {@code then} stands above it. */
     default int stage() {
         return 0;
+    }
+
+    /** What it works out. */
+    default List<Expression> expressions() {
+        return this instanceof If test
+                ? List.of(test.left(), test.right())
+                : this instanceof Put put ? put.fields() : List.of();
+    }
+
+    default Line withExpressions(UnaryOperator<Expression> change) {
+        if (this instanceof If test) {
+            return new If(change.apply(test.left()), test.relation(), change.apply(test.right()), test.orUnordered());
+        }
+        return this instanceof Put put
+                ? put.withFields(put.fields().stream().map(change).toList())
+                : this;
     }
 
     default boolean is(Verb verb) {

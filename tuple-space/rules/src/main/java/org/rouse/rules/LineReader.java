@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.grammar.RuleLexer;
 import org.rouse.rules.grammar.RuleParser;
@@ -18,19 +16,28 @@ import org.rouse.tuples.Value;
 /** Turns the parse tree of one line into a {@link Line}, and refuses what can be seen to be wrong from it alone. */
 final class LineReader {
     private final int number;
-    private int operations;
+    private final ExpressionReader values;
     private boolean onClock;
 
     LineReader(ParserRuleContext line) {
-        number = line.getStart().getLine();
+        this(line, new Definitions(null));
     }
 
-    /** A {@code set} is two lines, and anything else is one. */
-    List<Line> lines(RuleParser.LineContext line) {
+    LineReader(ParserRuleContext line, Definitions definitions) {
+        number = line.getStart().getLine();
+        values = new ExpressionReader(number, definitions);
+    }
+
+    /** A {@code set} is two lines, a {@code let} is none, and anything else is one. */
+    List<Line> lines(RuleParser.LineContext line, Scope scope) {
+        if (line instanceof RuleParser.LetLineContext let) {
+            values.define(let, scope);
+            return List.of();
+        }
         if (!(line instanceof RuleParser.SetLineContext set)) {
             return List.of(line(line));
         }
-        List<Expression> fields = sums(fewEnough(set.sum()));
+        List<Expression> fields = values.all(fewEnough(set.value()));
         List<Line.Field> old = new ArrayList<>();
         for (Expression key : fields.subList(0, fields.size() - 1)) {
             if (key instanceof Expression.Literal literal) {
@@ -52,14 +59,14 @@ final class LineReader {
             return seek(seek);
         }
         if (line instanceof RuleParser.PutLineContext put) {
-            return new Line.Put(put.NAME().getText().intern(), sums(fewEnough(put.sum())))
+            return new Line.Put(put.NAME().getText().intern(), values.all(fewEnough(put.value())))
                     .underHolds(put.under() != null);
         }
         if (line instanceof RuleParser.HoldLineContext hold) {
             return new Line.Put(
                     Line.Write.HOLD,
                     hold.NAME().getText(),
-                    sums(hold.sum()),
+                    values.all(hold.value()),
                     lasts(hold.duration()),
                     0,
                     owner(hold.owner()),
@@ -69,21 +76,15 @@ final class LineReader {
             return new Line.Put(
                     Line.Write.RELEASE,
                     release.NAME().getText(),
-                    List.of(sum(release.sum())),
+                    List.of(values.one(release.value())),
                     Duration.ZERO,
                     0,
                     owner(release.owner()));
         }
         if (line instanceof RuleParser.AlarmLineContext alarm) {
-            return new Line.Put(Names.ALARMS, sums(fewEnough(alarm.sum())));
+            return new Line.Put(Names.ALARMS, values.all(fewEnough(alarm.value())));
         }
-        RuleParser.IfLineContext test = (RuleParser.IfLineContext) line;
-        List<Expression> sides = sums(test.sum());
-        Relation relation = relation(test.RELATION());
-        if (relation.orders()) {
-            sides.forEach(side -> requireNumber(side, relation));
-        }
-        return new Line.If(sides.get(0), relation, sides.get(1));
+        return values.ifLine(((RuleParser.IfLineContext) line).value());
     }
 
     private static String owner(RuleParser.@Nullable OwnerContext written) {
@@ -131,7 +132,7 @@ final class LineReader {
     List<Line.Field> fields(RuleParser.PatternContext pattern) {
         List<Line.Field> fields = new ArrayList<>();
         for (RuleParser.FieldContext field : fewEnough(pattern.field())) {
-            String variable = field.VARIABLE() == null ? null : variable(field.getStart());
+            String variable = field.VARIABLE() == null ? null : values.patternVariable(field.getStart());
             Condition condition =
                     field.literal() != null ? Condition.equalTo(Literals.value(field.literal())) : test(field.test());
             fields.add(new Line.Field(variable, condition));
@@ -158,97 +159,11 @@ final class LineReader {
             }
             return new Condition.Within(low, high);
         }
-        Relation relation = relation(test.RELATION());
+        Relation relation = ExpressionReader.relation(test.RELATION().getText());
         Value operand = Literals.value(test.literal());
         if (relation.orders()) {
-            requireNumber(new Expression.Literal(operand), relation);
+            values.requireNumber(new Expression.Literal(operand), relation);
         }
         return new Condition.Compare(relation, operand);
-    }
-
-    private List<Expression> sums(List<RuleParser.SumContext> sums) {
-        List<Expression> expressions = new ArrayList<>(sums.size());
-        sums.forEach(sum -> expressions.add(sum(sum)));
-        return expressions;
-    }
-
-    private Expression sum(RuleParser.SumContext sum) {
-        Expression result = product(sum.product(0));
-        for (int i = 0; i < sum.operators.size(); i++) {
-            Operator operator = sum.operators.get(i).getType() == RuleLexer.PLUS ? Operator.ADD : Operator.SUBTRACT;
-            result = operation(operator, List.of(result, product(sum.product(i + 1))));
-        }
-        return result;
-    }
-
-    private Expression product(RuleParser.ProductContext product) {
-        Expression result = factor(product.factor(0));
-        for (int i = 0; i < product.operators.size(); i++) {
-            Operator operator =
-                    product.operators.get(i).getType() == RuleLexer.TIMES ? Operator.MULTIPLY : Operator.DIVIDE;
-            result = operation(operator, List.of(result, factor(product.factor(i + 1))));
-        }
-        return result;
-    }
-
-    private Expression factor(RuleParser.FactorContext factor) {
-        Token first = factor.getStart();
-        return switch (first.getType()) {
-            case RuleLexer.VARIABLE -> new Expression.Variable(variable(first));
-            case RuleLexer.MINUS -> negated(factor(factor.factor()));
-            case RuleLexer.OPEN -> sum(factor.sum(0));
-            case RuleLexer.FUNCTION -> call(Operator.valueOf(first.getText().toUpperCase(Locale.ROOT)), factor.sum());
-            default -> new Expression.Literal(Literals.value(first));
-        };
-    }
-
-    private Expression negated(Expression operand) {
-        if (operand instanceof Expression.Literal literal && literal.value() instanceof Value.Decimal decimal) {
-            return new Expression.Literal(Value.of(decimal.number().negate()));
-        }
-        return operation(Operator.NEGATE, List.of(operand));
-    }
-
-    private Expression call(Operator function, List<RuleParser.SumContext> arguments) {
-        boolean takesMany = function == Operator.MIN || function == Operator.MAX;
-        if (takesMany != (arguments.size() > 1) || arguments.size() > Limits.FIELDS) {
-            throw new SyntaxException(
-                    number, function + " takes " + (takesMany ? "2 to " + Limits.FIELDS + " numbers" : "one number"));
-        }
-        return operation(function, sums(arguments));
-    }
-
-    private Expression operation(Operator operator, List<Expression> operands) {
-        if (++operations > Limits.OPERATIONS) {
-            throw new SyntaxException(number, "a line has at most " + Limits.OPERATIONS + " operators and functions");
-        }
-        operands.forEach(operand -> requireNumber(operand, operator));
-        return new Expression.Operation(operator, operands);
-    }
-
-    private void requireNumber(Expression operand, Enum<?> operator) {
-        if (operand instanceof Expression.Literal literal && !(literal.value() instanceof Value.Decimal)) {
-            throw new SyntaxException(
-                    number,
-                    operator + " needs numbers, and "
-                            + Names.quoted(literal.value().toString()) + " is not one");
-        }
-    }
-
-    private String variable(Token token) {
-        String name = token.getText().substring(1);
-        if (name.length() > Limits.NAME_CHARS) {
-            throw new SyntaxException(number, "a variable's name has at most " + Limits.NAME_CHARS + " characters");
-        }
-        return name;
-    }
-
-    private static Relation relation(TerminalNode symbol) {
-        for (Relation relation : Relation.values()) {
-            if (relation.toString().equals(symbol.getText())) {
-                return relation;
-            }
-        }
-        throw new IllegalStateException("the grammar has a relation that tuples lack: " + symbol.getText());
     }
 }

@@ -26,16 +26,8 @@ public final class Owners {
     /** The rule as it was written before holds had owners. */
     public static Rule removedFrom(Rule rule) {
         List<Line> otherwise = rule.otherwise();
-        return new Rule(
-                rule.name(),
-                rule.priority(),
-                rule.deadline(),
-                rule.dwell(),
-                rule.when(),
-                removedFrom(rule.actions()),
-                otherwise == null ? null : removedFrom(otherwise),
-                rule.rest(),
-                rule.acrossSites());
+        return rule.withLines(
+                rule.when(), removedFrom(rule.actions()), otherwise == null ? null : removedFrom(otherwise));
     }
 
     private static List<Line> removedFrom(List<Line> lines) {

@@ -11,9 +11,13 @@ import org.rouse.tuples.Condition;
  * would restart its matches at an upgrade. A new feature must print nothing when it is not used.
  */
 final class Printer {
-    private static final int SUM = 0;
-    private static final int PRODUCT = 1;
-    private static final int FACTOR = 2;
+    private static final int VALUE = 0;
+    private static final int EITHER = 1;
+    private static final int BOTH = 2;
+    private static final int DENIAL = 3;
+    private static final int SUM = 4;
+    private static final int PRODUCT = 5;
+    private static final int FACTOR = 6;
 
     private Printer() {}
 
@@ -23,7 +27,11 @@ final class Printer {
                 + "  deadline " + Durations.print(rule.deadline()) + "\n"
                 + (rule.rest().isZero() ? "" : "  at most every " + Durations.print(rule.rest()) + "\n")
                 + (rule.acrossSites() ? "  across sites\n" : "")
-                + (rule.dwell().isZero() ? "when\n" : "when for " + Durations.print(rule.dwell()) + "\n")
+                + (rule.isLoop() ? "  every " + Durations.print(rule.period()) + "\n" : "")
+                + (rule.watchOnly() ? "  watch only\n" : "")
+                + (rule.when().isEmpty() && rule.isLoop()
+                        ? ""
+                        : rule.dwell().isZero() ? "when\n" : "when for " + Durations.print(rule.dwell()) + "\n")
                 + lines(rule.when(), "  ")
                 + "do\n"
                 + lines(rule.actions(), "  ")
@@ -61,6 +69,11 @@ final class Printer {
                             + (put.underHolds() ? " under holds" : "");
         }
         Line.If test = (Line.If) line;
+        if (test.left() instanceof Expression.Operation condition
+                && condition.operator().isLogical()
+                && test.equals(ExpressionReader.test(condition))) {
+            return "if " + expression(condition, VALUE);
+        }
         return "if " + expression(test.left(), SUM) + " " + test.relation() + " " + expression(test.right(), SUM);
     }
 
@@ -75,8 +88,8 @@ final class Printer {
         return "?" + field.variable() + (condition.only() != null ? " = " : " ") + condition;
     }
 
-    private static String list(List<Expression> expressions) {
-        return expressions.stream().map(each -> expression(each, SUM)).collect(joining(", ", "(", ")"));
+    static String list(List<Expression> expressions) {
+        return expressions.stream().map(each -> expression(each, VALUE)).collect(joining(", ", "(", ")"));
     }
 
     /** With brackets only if it binds less tightly than its place needs. */
@@ -85,20 +98,49 @@ final class Printer {
             return literal.value().toString();
         }
         if (expression instanceof Expression.Variable variable) {
-            return "?" + variable.name();
+            return variable.name().equals(PiBlock.ELAPSED) ? "elapsed" : "?" + variable.name();
         }
         Expression.Operation operation = (Expression.Operation) expression;
         return switch (operation.operator()) {
             case ADD, SUBTRACT -> infix(operation, SUM, place);
             case MULTIPLY, DIVIDE -> infix(operation, PRODUCT, place);
             case NEGATE -> "-" + expression(operation.operands().get(0), FACTOR);
-            case MIN, MAX, ABS, ROUND -> operation.operator() + list(operation.operands());
+            case MIN, MAX, ABS, ROUND, SQRT -> operation.operator() + list(operation.operands());
+            case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
+                bracketed(
+                        operand(operation, 0, SUM) + " " + operation.operator() + " " + operand(operation, 1, SUM),
+                        DENIAL < place);
+            case AND -> operation.operands().size() == 1 ? operand(operation, 0, place) : infix(operation, BOTH, place);
+            case OR -> infix(operation, EITHER, place);
+            case NOT -> bracketed("not " + operand(operation, 0, DENIAL), DENIAL < place);
+            case CHOOSE ->
+                bracketed(
+                        "if " + operand(operation, 0, EITHER) + " then " + operand(operation, 1, EITHER) + " else "
+                                + operand(operation, 2, VALUE),
+                        VALUE < place);
+            case PI -> pi(operation);
         };
+    }
+
+    private static String pi(Expression.Operation block) {
+        StringBuilder text = new StringBuilder("pi(").append(operand(block, 0, VALUE));
+        for (int index = 0; index < PiBlock.TUNINGS.size(); index++) {
+            text.append(", ").append(PiBlock.TUNINGS.get(index)).append(' ').append(operand(block, index + 1, VALUE));
+        }
+        return text + ", name \"" + new PiBlock(block).name() + "\")";
+    }
+
+    private static String operand(Expression.Operation operation, int index, int place) {
+        return expression(operation.operands().get(index), place);
+    }
+
+    private static String bracketed(String text, boolean needsBrackets) {
+        return needsBrackets ? "(" + text + ")" : text;
     }
 
     private static String infix(Expression.Operation operation, int level, int place) {
         String text = expression(operation.operands().get(0), level) + " " + operation.operator() + " "
                 + expression(operation.operands().get(1), level + 1);
-        return level < place ? "(" + text + ")" : text;
+        return bracketed(text, level < place);
     }
 }

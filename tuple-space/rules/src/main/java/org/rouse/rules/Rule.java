@@ -16,6 +16,8 @@ import org.rouse.tuples.Value;
  * @param otherwise the lines of {@code else}, or null if it has none; with no lines it only takes the event
  * @param rest the least time between two of its commits
  * @param acrossSites whether it says that it means to lock at several sites
+ * @param period the time of {@code every}, or zero
+ * @param watchOnly whether it only records what it would have done
  */
 public record Rule(
         String name,
@@ -26,19 +28,9 @@ public record Rule(
         List<Line> actions,
         @Nullable List<Line> otherwise,
         Duration rest,
-        boolean acrossSites) {
-    public Rule(
-            String name,
-            Priority priority,
-            Duration deadline,
-            Duration dwell,
-            List<Line> when,
-            List<Line> actions,
-            @Nullable List<Line> otherwise,
-            Duration rest) {
-        this(name, priority, deadline, dwell, when, actions, otherwise, rest, false);
-    }
-
+        boolean acrossSites,
+        Duration period,
+        boolean watchOnly) {
     public Rule {
         when = List.copyOf(when);
         actions = List.copyOf(actions);
@@ -47,7 +39,31 @@ public record Rule(
 
     public Rule(
             String name, Priority priority, Duration deadline, Duration dwell, List<Line> when, List<Line> actions) {
-        this(name, priority, deadline, dwell, when, actions, null, Duration.ZERO);
+        this(name, priority, deadline, dwell, when, actions, null, Duration.ZERO, false, Duration.ZERO, false);
+    }
+
+    public Rule withLines(List<Line> newWhen, List<Line> newActions, @Nullable List<Line> newOtherwise) {
+        return new Rule(
+                name,
+                priority,
+                deadline,
+                dwell,
+                newWhen,
+                newActions,
+                newOtherwise,
+                rest,
+                acrossSites,
+                period,
+                watchOnly);
+    }
+
+    public boolean isLoop() {
+        return !period.isZero();
+    }
+
+    /** Whether each of its matches is owed a commit, as is so unless it is a loop or only watches. */
+    public boolean firesOnMatches() {
+        return !isLoop() && !watchOnly;
     }
 
     /** The lines of {@code when}, then those of {@code do}, then those of {@code else}. */
@@ -135,9 +151,9 @@ public record Rule(
         return value != null && !condition.accepts(value);
     }
 
-    /** The building of its first bag that belongs to one. The parser accepts no rule without one. */
+    /** The building of its first bag that belongs to one, which for a loop is the first in {@code do}. The parser accepts no rule without one. */
     public String home() {
-        String home = Names.home(lines());
+        String home = Names.home(isLoop() && Names.home(actions) != null ? actions : lines());
         if (home == null) {
             throw new IllegalStateException("rule " + name + " names no bag of any building");
         }

@@ -1,11 +1,18 @@
 package org.rouse.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.grammar.RuleParser;
+import org.rouse.tuples.Condition;
 
 /**
  * A rule between its {@code rule} and its {@code end}. It goes through its sections in order and never back. Once it has
@@ -20,6 +27,7 @@ final class RuleDraft {
     }
 
     private final int start;
+    private final Definitions definitions;
     private final List<Line> when = new ArrayList<>();
     private final List<Line> actions = new ArrayList<>();
     private final List<Line> otherwise = new ArrayList<>();
@@ -34,11 +42,15 @@ final class RuleDraft {
     private @Nullable Duration deadline;
     private @Nullable Duration rest;
     private Duration dwell = Duration.ZERO;
+    private @Nullable Duration period;
+    private Lookup.@Nullable Label dwellLabel;
+    private boolean watchOnly;
     private boolean acrossSites;
     private boolean mistaken;
 
-    RuleDraft(int start) {
+    RuleDraft(int start, Definitions definitions) {
         this.start = start;
+        this.definitions = definitions;
     }
 
     int start() {
@@ -58,6 +70,7 @@ final class RuleDraft {
     void mistaken(Collection<String> variablesOfTheLine) {
         mistaken = true;
         scope.bind(variablesOfTheLine);
+        scope.bind(definitions.takeNew());
     }
 
     void priority(Token word) {
@@ -86,6 +99,28 @@ final class RuleDraft {
         acrossSites = true;
     }
 
+    void every(Token words) {
+        requireOption("every", period, words.getLine());
+        scope.bind(List.of(PiBlock.ELAPSED));
+        CommonToken time = new CommonToken(words);
+        time.setText(words.getText().replaceFirst("^[^0-9]+", ""));
+        period = Durations.parse(time, "the time of every", Limits.LONGEST_PERIOD);
+        if (period.compareTo(Limits.SHORTEST_PERIOD) < 0) {
+            throw new SyntaxException(
+                    words.getLine(), "the time of every is at least " + Durations.print(Limits.SHORTEST_PERIOD));
+        }
+    }
+
+    void watchOnly(int number) {
+        requireOption("watch only", watchOnly ? this : null, number);
+        watchOnly = true;
+    }
+
+    void dwellBy(Lookup.Label label, int number) {
+        scope.checkName(label.name(), false, number);
+        dwellLabel = label;
+    }
+
     void beginWhen(int number) {
         if (section != Section.OPTIONS) {
             throw new SyntaxException(number, "a rule has one when, before its do");
@@ -103,7 +138,7 @@ final class RuleDraft {
         if (before.compareTo(Section.DO) >= 0) {
             throw new SyntaxException(number, "a rule has one do");
         }
-        if (!mistaken && when.stream().noneMatch(line -> line instanceof Line.Seek)) {
+        if (!mistaken && period == null && when.stream().noneMatch(line -> line instanceof Line.Seek)) {
             throw new SyntaxException(
                     number, "nothing sets this rule off; before do, write when and an rd, get or none");
         }
@@ -143,10 +178,36 @@ final class RuleDraft {
         stages.then(number, !mistaken);
     }
 
-    void add(Line line, Where where, int number) {
+    void add(RuleParser.LineStatementContext written) {
+        int number = written.getStart().getLine();
+        List<Line> lines = new LineReader(written, definitions).lines(written.line(), scope);
         if (name == null) {
             return;
         }
+        Where where = Where.of(written.where());
+        if (lines.isEmpty() && written.where() != null) {
+            throw new SyntaxException(
+                    number,
+                    "a let ends with its value; an aggregate's where follows its glob, as in: max of b1/*/stat where floor = 3 (\"temp\")");
+        }
+        where.presences().forEach(presence -> scope.checkName(presence.glob(), true, number));
+        for (String variable : definitions.takeNew()) {
+            Lookup lookup = requireNonNull(definitions.lookups.get(variable));
+            scope.checkName(lookup.name(), lookup instanceof Lookup.Has || lookup instanceof Lookup.Total, number);
+            if (!lookup.isConstant()) {
+                if (stages.hasBegun()) {
+                    throw new SyntaxException(
+                            number, "nothing is read after then; read " + lookup.name() + " above it, with let");
+                }
+                Line read =
+                        new Line.Seek(Line.Verb.RD, lookup.name(), List.of(new Line.Field(variable, Condition.ANY)));
+                add(read, new Where(List.of(), where.presences()), number);
+            }
+        }
+        lines.forEach(line -> add(line, where, number));
+    }
+
+    private void add(Line line, Where where, int number) {
         if (section == Section.OPTIONS && !mistaken) {
             throw new SyntaxException(number, "write when above this line");
         }
@@ -157,8 +218,11 @@ final class RuleDraft {
                     : line instanceof Line.Put put ? put.write().word() : "set or drop";
             throw new SyntaxException(number, word + " cannot stand in when; write do above it");
         }
+        if (inWhen && period != null && line.variables().stream().anyMatch(PiBlock::isSupplied)) {
+            throw new SyntaxException(number, "no if of a loop's when can use pi or elapsed; move this line below do");
+        }
         where.checkOn(line.bag(), number);
-        scope.admit(line, inWhen, number);
+        scope.admit(line, inWhen, definitions, number);
         (inWhen ? when : section == Section.DO ? actions : otherwise).add(stages.place(line, number));
         filters.add(where);
         lineNumbers.add(number);
@@ -170,6 +234,16 @@ final class RuleDraft {
         }
         if (!mistaken && section.compareTo(Section.DO) < 0) {
             throw new SyntaxException(number, "a rule has a when and a do before its end");
+        }
+        if (period != null
+                && (priority == Priority.SAFETY
+                        || rest != null
+                        || !dwell.isZero()
+                        || dwellLabel != null
+                        || section == Section.ELSE)) {
+            throw new SyntaxException(
+                    start,
+                    "a loop has no priority safety, at most every, when for or else; write a rule without every for that part");
         }
         if (!mistaken && Names.home(when) == null && Names.home(actions) == null) {
             throw new SyntaxException(start, "this rule names no bag but the clock, so no building can run it");
@@ -189,8 +263,23 @@ final class RuleDraft {
                 actions,
                 section == Section.ELSE ? otherwise : null,
                 rest == null ? Duration.ZERO : rest,
-                acrossSites);
-        return new RuleFile.RuleTemplate(start, rule, loops, List.copyOf(lineNumbers), List.copyOf(filters));
+                acrossSites,
+                period == null ? Duration.ZERO : period,
+                watchOnly);
+        boolean needsVersion4 = definitions.needsVersion4
+                || !rule.firesOnMatches()
+                || dwellLabel != null
+                || Stream.concat(filters.stream(), loops.stream().map(RuleFile.Loop::where))
+                        .anyMatch(where -> !where.presences().isEmpty());
+        return new RuleFile.RuleTemplate(
+                start,
+                rule,
+                loops,
+                List.copyOf(lineNumbers),
+                List.copyOf(filters),
+                Map.copyOf(definitions.lookups),
+                dwellLabel,
+                needsVersion4);
     }
 
     private void requireOption(String option, @Nullable Object earlier, int number) {

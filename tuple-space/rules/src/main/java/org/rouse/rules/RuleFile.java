@@ -1,6 +1,8 @@
 package org.rouse.rules;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Tuple;
 
@@ -10,17 +12,44 @@ import org.rouse.tuples.Tuple;
  */
 public record RuleFile(
         List<BagTemplate> bags,
+        List<SettingTemplate> settings,
         List<RuleTemplate> rules,
         List<InterlockTemplate> interlocks,
+        List<FileReach> reach,
         List<SyntaxException> mistakes) {
+    /** {@code only in building NAME} or {@code not in building NAME}, which holds for the whole file. */
+    public record FileReach(int line, String building, boolean only) {}
+
+    public boolean reaches(String building) {
+        return reach.isEmpty() || reach.stream().allMatch(limit -> limit.building.equals(building) == limit.only);
+    }
+
     /** {@code for [device] variable in glob [where ...]}. The glob may hold the variables of earlier loops. */
     public record Loop(String variable, String glob, boolean overDevices, Where where) {}
 
     /** A {@code bag} line. */
     public record BagTemplate(int line, String name, List<Loop> loops, List<Tuple> holds) {}
 
-    /** A rule with placeholders and globs in its bag names, and for each line its place and its filter. */
-    public record RuleTemplate(int line, Rule rule, List<Loop> loops, List<Integer> lineNumbers, List<Where> filters) {}
+    /** A {@code setpoint} or {@code schedule} line. A setpoint may take its value from a label. */
+    public record SettingTemplate(
+            int line, String name, List<Loop> loops, Setting setting, Lookup.@Nullable Label label) {}
+
+    /**
+     * A rule with placeholders and globs in its bag names, and for each line its place and its filter.
+     *
+     * @param lookups by their variables
+     * @param dwellLabel the label that gives the time of {@code when for}, if one does
+     * @param needsVersion4 whether a coordinator of an earlier cluster version could not read it
+     */
+    public record RuleTemplate(
+            int line,
+            Rule rule,
+            List<Loop> loops,
+            List<Integer> lineNumbers,
+            List<Where> filters,
+            Map<String, Lookup> lookups,
+            Lookup.@Nullable Label dwellLabel,
+            boolean needsVersion4) {}
 
     /** A {@code never}, with placeholders and globs in its names. */
     public record InterlockTemplate(

@@ -13,16 +13,30 @@ final class RuleFileReader {
     private static final int MOST_MISTAKES = 10_000;
     private static final int MOST_LOOPS = 8;
 
+    private final String text;
     private final Statements statements;
+    private final List<RuleFile.SettingTemplate> settings = new ArrayList<>();
     private final List<RuleFile.BagTemplate> bags = new ArrayList<>();
     private final List<RuleFile.RuleTemplate> rules = new ArrayList<>();
+    private final List<RuleFile.FileReach> reach = new ArrayList<>();
     private final List<SyntaxException> mistakes = new ArrayList<>();
     private final List<RuleFile.InterlockTemplate> interlocks = new ArrayList<>();
+    private @Nullable String freePrefix;
     private @Nullable RuleDraft draft;
     private @Nullable InterlockDraft interlock;
 
     RuleFileReader(String text) {
+        this.text = text;
         statements = new Statements(text);
+    }
+
+    /** A start for made-up variables, which none that the text names can have. */
+    private String freePrefix() {
+        for (int number = 0; freePrefix == null; number++) {
+            String prefix = number == 0 ? "_" : "_" + number + "_";
+            freePrefix = text.contains("?" + prefix) ? null : prefix;
+        }
+        return freePrefix;
     }
 
     RuleFile read() {
@@ -46,16 +60,22 @@ final class RuleFileReader {
             }
         }
         closeUnended();
-        return new RuleFile(List.copyOf(bags), List.copyOf(rules), List.copyOf(interlocks), List.copyOf(mistakes));
+        return new RuleFile(
+                List.copyOf(bags),
+                List.copyOf(settings),
+                List.copyOf(rules),
+                List.copyOf(interlocks),
+                List.copyOf(reach),
+                List.copyOf(mistakes));
     }
 
     // A keyword takes effect even if the rest of its line is wrong, so that the lines below it are not blamed too.
     private void enter(Token first) {
         switch (first.getType()) {
-            case RuleLexer.BAG -> closeUnended();
+            case RuleLexer.BAG, RuleLexer.SETPOINT, RuleLexer.SCHEDULE, RuleLexer.REACH -> closeUnended();
             case RuleLexer.RULE -> {
                 closeUnended();
-                draft = new RuleDraft(first.getLine());
+                draft = new RuleDraft(first.getLine(), new Definitions(this::freePrefix));
             }
             case RuleLexer.NEVER -> {
                 closeUnended();
@@ -74,6 +94,20 @@ final class RuleFileReader {
             take(statement, interlock);
         } else if (statement instanceof RuleParser.BagStatementContext bag) {
             declare(bag);
+        } else if (statement instanceof RuleParser.SetpointStatementContext setpoint) {
+            Lookup.Label label = setpoint.label() == null ? null : LookupReader.label(setpoint.label());
+            declare(setpoint.NAME().getSymbol(), loops(setpoint.loops()), LookupReader.setpoint(setpoint), label);
+        } else if (statement instanceof RuleParser.ScheduleStatementContext schedule) {
+            declare(schedule.NAME().getSymbol(), loops(schedule.loops()), LookupReader.schedule(schedule), null);
+        } else if (statement instanceof RuleParser.ReachStatementContext limit) {
+            reach.add(new RuleFile.FileReach(
+                    first.getLine(), limit.NAME().getText(), first.getText().startsWith("only")));
+        } else if (statement instanceof RuleParser.EveryStatementContext) {
+            inRule(first).every(first);
+        } else if (statement instanceof RuleParser.WatchStatementContext) {
+            inRule(first).watchOnly(first.getLine());
+        } else if (statement instanceof RuleParser.WhenStatementContext when && when.label() != null) {
+            inRule(first).dwellBy(LookupReader.label(when.label()), first.getLine());
         } else if (statement instanceof RuleParser.RuleStatementContext rule) {
             List<RuleFile.Loop> loops = loops(rule.loops());
             new Scope(List.of()).checkName(rule.NAME().getText(), false, first.getLine());
@@ -91,10 +125,7 @@ final class RuleFileReader {
         } else if (first.getType() == RuleLexer.THEN) {
             inRule(first).then(first.getLine(), statement.getChildCount() > 1);
         } else if (statement instanceof RuleParser.LineStatementContext line) {
-            RuleDraft open = inRule(first);
-            new LineReader(line)
-                    .lines(line.line())
-                    .forEach(read -> open.add(read, Where.of(line.where()), first.getLine()));
+            inRule(first).add(line);
         } else if (statement instanceof RuleParser.EndStatementContext) {
             RuleDraft ended = inRule(first);
             close(ended);
@@ -135,6 +166,14 @@ final class RuleFileReader {
         bags.add(new RuleFile.BagTemplate(number, bag.NAME().getText(), loops, List.copyOf(holds)));
     }
 
+    private void declare(Token name, List<RuleFile.Loop> loops, Setting setting, Lookup.@Nullable Label label) {
+        scopeOf(loops).checkName(name.getText(), false, name.getLine());
+        if (label != null) {
+            scopeOf(loops).checkName(label.name(), false, name.getLine());
+        }
+        settings.add(new RuleFile.SettingTemplate(name.getLine(), name.getText(), loops, setting, label));
+    }
+
     private static List<RuleFile.Loop> loops(RuleParser.@Nullable LoopsContext written) {
         List<RuleFile.Loop> loops = new ArrayList<>();
         for (RuleParser.LoopContext loop : written == null ? List.<RuleParser.LoopContext>of() : written.loop()) {
@@ -152,6 +191,8 @@ final class RuleFileReader {
             }
             scopeOf(loops).checkName(loop.glob.getText(), true, number);
             loops.add(new RuleFile.Loop(variable, loop.glob.getText(), loop.kind != null, Where.of(loop.where())));
+            Where.of(loop.where()).presences().forEach(presence -> scopeOf(loops)
+                    .checkName(presence.glob(), true, number));
         }
         return List.copyOf(loops);
     }
@@ -165,7 +206,7 @@ final class RuleFileReader {
         if (draft != null) {
             return draft;
         }
-        draft = new RuleDraft(first.getLine());
+        draft = new RuleDraft(first.getLine(), new Definitions(this::freePrefix));
         draft.mistaken(List.of());
         mistakes.add(new SyntaxException(
                 first.getLine(), first.getText() + " stands outside any rule; start one with: rule NAME"));

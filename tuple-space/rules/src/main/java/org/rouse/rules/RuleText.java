@@ -26,6 +26,7 @@ public final class RuleText {
         }
         if (file.rules().size() != 1
                 || !file.bags().isEmpty()
+                || !file.settings().isEmpty()
                 || !file.interlocks().isEmpty()) {
             throw new SyntaxException(1, "expected one rule and nothing else");
         }
@@ -63,6 +64,17 @@ public final class RuleText {
         return text.contains("across") && new Statements(text).skipAcrossSites();
     }
 
+    /** Whether these lines, as they are printed, have an operator that came with cluster version 4. */
+    public static boolean needsVersion4(List<Line> lines) {
+        return lines.stream().flatMap(line -> line.expressions().stream()).anyMatch(RuleText::hasNewOperator);
+    }
+
+    private static boolean hasNewOperator(Expression expression) {
+        return expression instanceof Expression.Operation operation
+                && (operation.operator().compareTo(Operator.SQRT) >= 0
+                        || operation.operands().stream().anyMatch(RuleText::hasNewOperator));
+    }
+
     /** Some lines of a transaction whose earlier lines have bound these variables. There may be too many of them. */
     public static List<Line> parseLines(String text, Set<String> bound) {
         return parseLines(text, bound, false);
@@ -70,6 +82,7 @@ public final class RuleText {
 
     private static List<Line> parseLines(String text, Set<String> bound, boolean whole) {
         Stages stages = new Stages();
+        Definitions definitions = new Definitions(null);
         Statements statements = new Statements(text);
         Scope scope = new Scope(List.of(), whole);
         scope.bind(bound);
@@ -81,8 +94,8 @@ public final class RuleText {
                 stages.then(parsed.getStart().getLine(), whole);
                 continue;
             }
-            for (Line line : new LineReader(parsed).lines(parsed)) {
-                scope.admit(line, false, parsed.getStart().getLine());
+            for (Line line : new LineReader(parsed, definitions).lines(parsed, scope)) {
+                scope.admit(line, false, definitions, parsed.getStart().getLine());
                 lines.add(stages.place(line, parsed.getStart().getLine()));
             }
         }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the lines of one transaction in order, and checks each against what came before it. */
@@ -30,11 +31,15 @@ final class Scope {
         bound.addAll(variables);
     }
 
+    boolean binds(String variable) {
+        return bound.contains(variable);
+    }
+
     void forgetBindings() {
         bound.clear();
     }
 
-    void admit(Line line, boolean inWhen, int number) {
+    void admit(Line line, boolean inWhen, Definitions definitions, int number) {
         if (++lines == Limits.LINES + 1 && limited) {
             throw new SyntaxException(number, "a transaction has at most " + Limits.LINES + " lines");
         }
@@ -55,9 +60,23 @@ final class Scope {
             bind(Variables.boundBy(line));
             return;
         }
-        for (String variable : line.variables()) {
-            if (!bound.contains(variable)) {
-                List<String> known = bound.stream().map(name -> "?" + name).toList();
+        requireBound(line.variables(), definitions, number);
+    }
+
+    void requireBound(Set<String> variables, Definitions definitions, int number) {
+        for (String variable : variables) {
+            if (bound.contains(variable) || definitions.needsNoLine(variable)) {
+                continue;
+            }
+            if (PiBlock.isSupplied(variable)) {
+                if (!bound.contains(PiBlock.ELAPSED)) {
+                    throw new SyntaxException(
+                            number, "pi and elapsed stand only in a loop; give the rule a period, as in: every 30s");
+                }
+            } else {
+                List<String> known = Stream.concat(bound.stream(), definitions.names().stream())
+                        .map(name -> "?" + name)
+                        .toList();
                 throw new SyntaxException(
                         number,
                         "?" + variable + " has no value here, since no earlier rd or get binds it"

@@ -61,7 +61,7 @@ public interface SiteMap {
     /** The building of the rule's first bag; or if that is a store bag at another site than the rule locks at, of the first that it locks. */
     default String homeOf(Rule rule) {
         String first = rule.home();
-        for (Line line : rule.acrossSites() ? List.<Line>of() : rule.lines()) {
+        for (Line line : rule.acrossSites() || rule.isLoop() ? List.<Line>of() : rule.lines()) {
             String bag = line.bag();
             if (bag != null && !Names.belongsToNoBuilding(bag) && !(line instanceof Line.Put && isStoreBag(bag))) {
                 return isAwayFrom(first, bag) ? Names.building(bag) : first;

@@ -31,6 +31,10 @@ final class Stages {
                 number, "only put, hold and release can wait for then; move this line above the first then");
     }
 
+    boolean hasBegun() {
+        return stage > 0;
+    }
+
     void checkComplete() {
         if (stage > 0 && !writes) {
             throw new SyntaxException(lastThen, "no put, hold or release follows this then");

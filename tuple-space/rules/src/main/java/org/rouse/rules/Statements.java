@@ -94,14 +94,40 @@ final class Statements {
     /** Gives names one form, however they were typed. A string is data, and stays as it is. An interlock's lines start with a name, so they get a mode of their own. */
     private static final class ComposingLexer extends RuleLexer {
         private boolean inInterlock;
+        private boolean inExpression;
         private boolean startsAStatement = true;
 
         ComposingLexer(String text) {
             super(CharStreams.fromString(text));
         }
 
+        /** An expression goes on in the next line after a word that cannot end it. */
+        @Override
+        public Token nextToken() {
+            boolean goesOn = inExpression && (_type == AND || _type == EITHER || _type == THEN || _type == ELSE);
+            Token token = super.nextToken();
+            while (goesOn && token.getType() == NEWLINE) {
+                inExpression = true;
+                token = super.nextToken();
+            }
+            return token;
+        }
+
+        private void followExpression() {
+            if (inExpression && (_type == OR || _type == SETPOINT || _type == SCHEDULE)) {
+                mode(_type == OR ? DEFAULT_MODE : TARGET);
+                _type = _type == OR ? EITHER : _type;
+            }
+            switch (_type) {
+                case IF, LET, PUT, SET, HOLD, RELEASE, ALARM -> inExpression = true;
+                case NEWLINE, SEMI, RD, END -> inExpression = false;
+                default -> {}
+            }
+        }
+
         @Override
         public Token emit() {
+            followExpression();
             if (startsAStatement && (_type == NEVER || _type == END || _type == RULE || _type == BAG)) {
                 inInterlock = _type == NEVER;
             }
@@ -126,7 +152,9 @@ final class Statements {
         public void enterRule(ParserRuleContext context, int state, int rule) {
             int depth = 0;
             for (ParserRuleContext outer = context.getParent(); outer != null; outer = outer.getParent()) {
-                depth += outer instanceof FactorContext ? 1 : 0;
+                boolean isChoice =
+                        outer instanceof ValueContext && outer.getStart().getType() == IF;
+                depth += outer instanceof FactorContext || isChoice ? 1 : 0;
             }
             if (depth > Limits.NESTING) {
                 throw new SyntaxException(

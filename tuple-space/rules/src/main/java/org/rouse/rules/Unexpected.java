@@ -3,8 +3,10 @@ package org.rouse.rules;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.RuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.IntervalSet;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.grammar.RuleLexer;
 import org.rouse.rules.grammar.RuleParser;
 
@@ -43,7 +45,17 @@ final class Unexpected {
             "min",
             "max",
             "abs",
-            "round");
+            "round",
+            "sqrt",
+            "let",
+            "and",
+            "not",
+            "every",
+            "elapsed",
+            "setpoint",
+            "schedule",
+            "quorum",
+            "default");
 
     private Unexpected() {}
 
@@ -60,6 +72,10 @@ final class Unexpected {
                 && failure.getExpectedTokens().contains(RuleLexer.OPEN)) {
             return InterlockDraft.strayLine(found.getLine());
         }
+        String form = form(failure.getCtx(), found);
+        if (form != null) {
+            return new SyntaxException(found.getLine(), shown(found) + " cannot stand here; write it as in: " + form);
+        }
         int rule = failure.getCtx().getRuleIndex();
         return new SyntaxException(
                 found.getLine(),
@@ -74,9 +90,31 @@ final class Unexpected {
                         + Names.suggestion(found.getText(), KEYWORDS));
     }
 
+    private static @Nullable String form(RuleContext context, Token found) {
+        if (context instanceof RuleParser.SetpointStatementContext) {
+            return "setpoint b1/cooling holds 24 in 22..28 \"°C\"";
+        }
+        if (context instanceof RuleParser.ScheduleStatementContext) {
+            return "schedule b1/hours holds \"mon-fri 06:30-18:30\" except \"12-25\"";
+        }
+        if (context instanceof RuleParser.TuningContext) {
+            return PiBlock.EXAMPLE;
+        }
+        return switch (found.getType() == RuleLexer.WORD ? found.getText() : "") {
+            case "every" -> "every 30s";
+            case "watch" -> "watch only";
+            case "label" -> "label of {zone}/box (\"design flow\")";
+            case "avg", "sum", "count", "of" -> "avg of b1/*/stat (\"temp\")";
+            default -> null;
+        };
+    }
+
     private static String wanted(int rule, IntervalSet expected) {
         if (expected.contains(RuleLexer.ANY_OF)) {
             return described(RuleLexer.NAME);
+        }
+        if (expected.contains(RuleLexer.DURATION)) {
+            return described(RuleLexer.DURATION);
         }
         if (expected.size() == 1) {
             return described(expected.getMinElement());

@@ -47,19 +47,13 @@ final class Variables {
     static Rule apart(Rule rule) {
         Variables variables = new Variables(rule.lines());
         List<Line> otherwise = rule.otherwise();
-        return new Rule(
-                rule.name(),
-                rule.priority(),
-                rule.deadline(),
-                rule.dwell(),
+        return rule.withLines(
                 variables.apart(rule.when(), Set.of(), Set.of()),
                 variables.apart(rule.actions(), boundBy(rule.when().stream()), Set.of()),
                 otherwise == null
                         ? null
                         : variables.apart(
-                                otherwise, seenByElse(rule.when(), rule.actions()), boundBy(rule.actions().stream())),
-                rule.rest(),
-                rule.acrossSites());
+                                otherwise, seenByElse(rule.when(), rule.actions()), boundBy(rule.actions().stream())));
     }
 
     private static Set<String> boundBy(Stream<Line> lines) {
@@ -78,7 +72,7 @@ final class Variables {
             Map<String, String> names = outlasting.isEmpty() ? new HashMap<>(lasting) : lasting;
             for (String name : line.variables()) {
                 boolean shared = outlasting.isEmpty() ? mentions.getOrDefault(name, 0) > 1 : taken.contains(name);
-                if (shared && !bound.contains(name)) {
+                if (shared && !bound.contains(name) && !PiBlock.isSupplied(name)) {
                     names.put(name, unused(name));
                 }
             }
@@ -109,12 +103,7 @@ final class Variables {
                                     : field)
                             .toList());
         }
-        if (line instanceof Line.If test) {
-            return new Line.If(
-                    renamed(test.left(), names), test.relation(), renamed(test.right(), names), test.orUnordered());
-        }
-        Line.Put put = (Line.Put) line;
-        return put.withFields(renamed(put.fields(), names));
+        return line.withExpressions(expression -> renamed(expression, names));
     }
 
     private static List<Expression> renamed(List<Expression> expressions, Map<String, String> names) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -128,13 +129,36 @@ class RuleTextFuzzTest {
                     : new Expression.Literal(
                             Value.of(BigDecimal.valueOf(random.nextInt(-999, 999), random.nextInt(4))));
         }
-        Operator operator = List.of(Operator.values()).get(random.nextInt(Operator.values().length));
+        Operator operator = operator(random, false);
         Expression first = expression(random, depth - 1);
         return switch (operator) {
             case NEGATE ->
                 first instanceof Expression.Literal ? first : new Expression.Operation(operator, List.of(first));
-            case ABS, ROUND -> new Expression.Operation(operator, List.of(first));
+            case CHOOSE ->
+                new Expression.Operation(
+                        Operator.CHOOSE, List.of(condition(random, depth / 2), first, expression(random, depth / 2)));
+            case ABS, ROUND, SQRT -> new Expression.Operation(operator, List.of(first));
             default -> new Expression.Operation(operator, List.of(first, expression(random, depth - 1)));
         };
+    }
+
+    private static Expression condition(Random random, int depth) {
+        Operator operator = operator(random, true);
+        if (depth == 0) {
+            return new Expression.Variable("v");
+        }
+        return new Expression.Operation(
+                operator,
+                Stream.generate(() ->
+                                operator.isLogical() ? condition(random, depth - 1) : expression(random, depth - 1))
+                        .limit(operator == Operator.NOT ? 1 : 2)
+                        .toList());
+    }
+
+    private static Operator operator(Random random, boolean givesTruth) {
+        List<Operator> fitting = Stream.of(Operator.values())
+                .filter(each -> each != Operator.PI && each.givesTruth() == givesTruth)
+                .toList();
+        return fitting.get(random.nextInt(fitting.size()));
     }
 }

@@ -46,7 +46,9 @@ final class DeadRules {
                     () -> rule.name() + " reads the clock, which shows UTC; name the time_zone in "
                             + SiteFiles.SETTINGS);
         }
-        rivals.rule(rule, file, line);
+        if (rule.firesOnMatches()) {
+            rivals.rule(rule, file, line);
+        }
     }
 
     /** The lines of {@code when}, and those of {@code do} that every commit meets before anything has changed. */

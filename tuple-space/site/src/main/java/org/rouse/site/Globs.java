@@ -47,6 +47,23 @@ final class Globs {
                 .toList();
     }
 
+    /** Whether a device that is in service matches. */
+    boolean has(String glob) {
+        return tree.names(glob).stream()
+                .anyMatch(name -> !requireNonNull(inventory.device(name)).outOfService());
+    }
+
+    boolean meetsPresences(Where where, Templates.Turn turn) {
+        return where.presences().isEmpty()
+                || where.presences().stream()
+                        .allMatch(presence -> has(turn.fill(presence.glob())) == presence.wanted());
+    }
+
+    /** The column of devices.csv that this stands for. */
+    String heading(String written, String file, int line) {
+        return labels.heading(written, file, line);
+    }
+
     /** Why {@link #devices} found nothing. */
     String noDevice(String glob, Where where) {
         boolean allOut = tree.names(glob).stream().anyMatch(labels.again(where));

@@ -1,10 +1,15 @@
 package org.rouse.site;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -31,9 +36,21 @@ public final class HeartbeatPolicy {
     public static Map<String, Duration> of(Site site) {
         Set<String> dependedOn = new HashSet<>();
         Set<Line.Seek> onHealth = new HashSet<>();
+        Map<String, List<String>> aggregates = new HashMap<>();
+        for (StoreBag bag : site.bags()) {
+            if (bag.derivation() instanceof Aggregate aggregate) {
+                aggregates.put(bag.name(), aggregate.devices());
+            }
+        }
         for (Rule rule : site.rules()) {
+            if (rule.watchOnly()) {
+                continue;
+            }
             if (rule.priority() == Priority.SAFETY) {
                 site.devicesOf(rule).forEach(device -> dependedOn.add(device.name()));
+                rule.lines()
+                        .forEach(line ->
+                                dependedOn.addAll(requireNonNullElse(aggregates.remove(line.bag()), List.of())));
             }
             for (Line line : rule.lines()) {
                 if (line instanceof Line.Seek seek && Names.isHealth(seek.bag()) && onHealth.add(seek)) {

@@ -187,16 +187,7 @@ final class HoldOwners {
 
     private Rule owned(Rule rule) {
         List<Line> otherwise = rule.otherwise();
-        return new Rule(
-                rule.name(),
-                rule.priority(),
-                rule.deadline(),
-                rule.dwell(),
-                rule.when(),
-                owned(rule.actions()),
-                otherwise == null ? null : owned(otherwise),
-                rule.rest(),
-                rule.acrossSites());
+        return rule.withLines(rule.when(), owned(rule.actions()), otherwise == null ? null : owned(otherwise));
     }
 
     private List<Line> owned(List<Line> lines) {

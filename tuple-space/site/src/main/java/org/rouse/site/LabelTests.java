@@ -62,7 +62,7 @@ final class LabelTests {
     }
 
     // With !=, a misspelt heading would quietly select every device.
-    private String heading(String written, String file, int line) {
+    String heading(String written, String file, int line) {
         List<String> fitting = inventory.labelHeadings().stream()
                 .filter(heading -> Header.letters(heading).equals(Header.letters(written)))
                 .toList();

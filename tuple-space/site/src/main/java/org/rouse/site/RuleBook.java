@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Glob;
@@ -20,6 +22,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleFile;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SiteMap;
+import org.rouse.rules.SyntaxException;
 import org.rouse.rules.Where;
 import org.rouse.tuples.Tuple;
 
@@ -36,6 +39,9 @@ final class RuleBook {
     private final ContestedPoints contested;
     private final LeftStanding leftStanding;
     private final HoldOwners owners;
+    private final LabelValues labels;
+    private final DerivedBagBook derived;
+    private final Set<String> needingVersion4 = new HashSet<>();
     private final List<StoreBag> bags = new ArrayList<>();
     private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
@@ -58,14 +64,23 @@ final class RuleBook {
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.globs = new Globs(inventory, mistakes, warnings);
-        this.templates = new Templates(globs, weight, mistakes);
+        this.templates = new Templates(parsed, globs, weight, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
         this.leftStanding = new LeftStanding(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);
+        labels = new LabelValues(inventory, globs, mistakes);
+        derived = new DerivedBagBook(inventory, globs, labels, weight, mistakes, this::declare);
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
         // Without the devices every glob and name would be reported, and would bury the one real mistake.
         if (inventory.deviceNames().isComplete()) {
             parsed.forEach((file, read) -> read.bags().forEach(bag -> addBags(file, bag)));
+            parsed.forEach((file, read) -> read.settings()
+                    .forEach(setting -> templates.expand(
+                            file,
+                            setting.line(),
+                            setting.loops(),
+                            setting.name(),
+                            turn -> derived.addSetting(setting, turn, file))));
             parsed.forEach((file, read) -> read.rules().forEach(rule -> addRules(file, rule)));
             rules = owners.settle(rules);
             if (parsed.values().stream().anyMatch(read -> !read.interlocks().isEmpty())) {
@@ -82,6 +97,10 @@ final class RuleBook {
         return rules;
     }
 
+    Set<String> needingVersion4() {
+        return needingVersion4;
+    }
+
     List<Interlock> interlocks() {
         return interlocks;
     }
@@ -92,12 +111,19 @@ final class RuleBook {
                 new InterlockBook(inventory, globs, weight, new InterlockedRules(rules, mistakes, warnings), mistakes);
         parsed.forEach((file, read) -> {
             for (RuleFile.InterlockTemplate template : read.interlocks()) {
-                templates.expand(file, template.line(), template.loops(), turn -> {
-                    String name = turn.name(template.name());
-                    if (claim("the name", name, rulePlaces, file, template.line())) {
-                        book.add(name, file, template, turn);
-                    }
-                });
+                templates.expand(
+                        file,
+                        template.line(),
+                        template.loops(),
+                        template.outputs().isEmpty()
+                                ? ""
+                                : template.outputs().get(0).device(),
+                        turn -> {
+                            String name = turn.name(template.name());
+                            if (claim("the name", name, rulePlaces, file, template.line())) {
+                                book.add(name, file, template, turn);
+                            }
+                        });
             }
         });
         interlocks = book.all();
@@ -105,26 +131,40 @@ final class RuleBook {
 
     private void addBags(String file, RuleFile.BagTemplate template) {
         long heldBytes = template.holds().stream().mapToLong(Tuple::heapBytes).sum();
-        templates.expand(file, template.line(), template.loops(), turn -> {
+        templates.expand(file, template.line(), template.loops(), template.name(), turn -> {
             String name = turn.fill(template.name());
             weight.add(template.holds().size(), name.length() + heldBytes);
-            if (Names.isBuiltIn(name) || inventory.deviceNames().has(name)) {
-                mistakes.add(
-                        file,
-                        template.line(),
-                        "taken",
-                        () -> name + " is already the bag of a device or is built in; choose another name");
-            } else if (claim("bag", name, bagPlaces, file, template.line())) {
-                bags.add(new StoreBag(name, strings(turn, file, template.line()).filled(template.holds())));
-            }
+            declare(
+                    new StoreBag(name, strings(turn, file, template.line()).filled(template.holds())),
+                    file,
+                    template.line());
         });
+    }
+
+    private void declare(StoreBag bag, String file, int line) {
+        if (Names.isBuiltIn(bag.name()) || inventory.deviceNames().has(bag.name())) {
+            mistakes.add(
+                    file,
+                    line,
+                    "taken",
+                    () -> bag.name() + " is already the bag of a device or is built in; choose another name");
+        } else if (claim("bag", bag.name(), bagPlaces, file, line)) {
+            bags.add(bag);
+        }
     }
 
     private void addRules(String file, RuleFile.RuleTemplate template) {
         int[] lineBytes = template.rule().lines().stream()
                 .mapToInt(line -> RuleText.print(List.of(line)).getBytes(UTF_8).length)
                 .toArray();
-        templates.expand(file, template.line(), template.loops(), turn -> addRule(file, template, lineBytes, turn));
+        templates.expand(
+                file,
+                template.line(),
+                template.loops(),
+                Names.home(template.rule().lines()) == null
+                        ? ""
+                        : template.rule().home(),
+                turn -> addRule(file, template, lineBytes, turn));
     }
 
     private void addRule(String file, RuleFile.RuleTemplate template, int[] lineBytes, Templates.Turn turn) {
@@ -132,20 +172,40 @@ final class RuleBook {
         String name = turn.name(written.name());
         weight.add(0, name.length());
         RuleCheck check = new RuleCheck(file, inventory, mistakes, warnings);
+        template.lookups().forEach(check::lookup);
         List<Line> when = new ArrayList<>();
         List<Line> actions = new ArrayList<>();
         List<Line> otherwise = new ArrayList<>();
         int firstOfElse = written.when().size() + written.actions().size();
         List<Line> lines = written.lines();
+        Map<Integer, Line> settled = template.needsVersion4()
+                ? new RuleLookups(template, turn, file, globs, labels)
+                        .lines(derived, number -> strings(turn, file, number))
+                : Map.of();
+        if (settled == null) {
+            return;
+        }
+        List<Integer> numbers = new ArrayList<>(0);
         for (int position = 0; position < lines.size() && templates.hasRoom(); position++) {
             int number = template.lineNumbers().get(position);
-            Line filled = strings(turn, file, number).filled(lines.get(position));
+            Line filled = template.needsVersion4()
+                    ? settled.get(position)
+                    : strings(turn, file, number).filled(lines.get(position));
+            if (filled == null) {
+                continue;
+            }
             for (Line line : expanded(filled, template.filters().get(position), turn, file, number)) {
                 weight.add(
                         1,
                         lineBytes[position] + requireNonNullElse(line.bag(), "").length());
                 check.line(line, number, when);
-                contested.line(line, name, written.priority(), file, number);
+                derived.check(line, file, number);
+                if (!written.watchOnly()) {
+                    contested.line(line, name, written.priority(), file, number);
+                }
+                if (!written.firesOnMatches()) {
+                    numbers.add(number);
+                }
                 (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise)
                         .add(owners.line(line, turn, name, written.priority(), file, number));
             }
@@ -163,15 +223,50 @@ final class RuleBook {
                     name,
                     written.priority(),
                     written.deadline(),
-                    written.dwell(),
+                    template.dwellLabel() == null
+                            ? written.dwell()
+                            : labels.time(template.dwellLabel(), turn, file, template.line()),
                     when,
                     actions,
                     written.otherwise() == null ? null : otherwise,
                     written.rest(),
-                    written.acrossSites()));
+                    written.acrossSites(),
+                    written.period(),
+                    written.watchOnly()));
+            if (template.needsVersion4()) {
+                checkSettled(rules.get(rules.size() - 1), numbers, file, template.line());
+            }
+            if (templates.isForOneBuilding(file)) {
+                needingVersion4.add(name);
+            }
             checkSites(rules.get(rules.size() - 1), file, template.line());
             dead.rule(rules.get(rules.size() - 1), file, template.line());
             leftStanding.rule(rules.get(rules.size() - 1), file, template.line());
+        }
+    }
+
+    /** A shard must be able to read the rule as its labels, and the lines that were left out, have made it. */
+    private void checkSettled(Rule rule, List<Integer> numbers, String file, int start) {
+        needingVersion4.add(rule.name());
+        try {
+            RuleText.parseRule(RuleText.print(rule));
+        } catch (SyntaxException wrong) {
+            // An earlier mistake may have cost the rule a line.
+            if (mistakes.isEmpty()) {
+                mistakes.add(file, start, "as the tables make " + rule.name() + ", " + wrong.problem());
+            }
+            return;
+        }
+        List<Line> lines = rule.lines();
+        for (int place = 0; place < numbers.size(); place++) {
+            String objection = LoopLines.objection(
+                    rule, lines.get(place), place < rule.when().size(), inventory);
+            if (objection != null) {
+                mistakes.add(file, numbers.get(place), "logged", () -> objection);
+            }
+        }
+        if (rule.isLoop()) {
+            derived.addLoop(rule, file, start);
         }
     }
 

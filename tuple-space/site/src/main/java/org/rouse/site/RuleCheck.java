@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
+import org.rouse.rules.Lookup;
 import org.rouse.rules.Names;
+import org.rouse.rules.Operator;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 
@@ -21,6 +23,7 @@ final class RuleCheck {
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
     private final Map<String, Point.Type> variableTypes = new HashMap<>();
+    private final Map<String, String> shownAs = new HashMap<>(0);
     private final Map<String, Integer> linesByDevice = new HashMap<>();
 
     RuleCheck(String file, Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
@@ -28,6 +31,14 @@ final class RuleCheck {
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
+    }
+
+    /** For the made-up variable of an aggregate or a setting. */
+    void lookup(String variable, Lookup lookup) {
+        boolean isSchedule =
+                lookup instanceof Lookup.OfSetting setting && setting.kind().equals("schedule");
+        variableTypes.put(variable, isSchedule ? Point.Type.BOOLEAN : Point.Type.NUMBER);
+        shownAs.put(variable, "the value of " + lookup.name());
     }
 
     void line(Line line, int number, List<Line> when) {
@@ -154,27 +165,63 @@ final class RuleCheck {
         if (constant != null) {
             return point.objectionTo(constant);
         }
-        Point.Type type =
-                value instanceof Expression.Variable variable ? variableTypes.get(variable.name()) : Point.Type.NUMBER;
+        if (value instanceof Expression.Operation choice && choice.operator() == Operator.CHOOSE) {
+            String objection = objectionToPut(choice.operands().get(1), point);
+            return objection != null
+                    ? objection
+                    : objectionToPut(choice.operands().get(2), point);
+        }
+        Point.Type type = typeOf(value);
         return type == null || type == point.type() ? null : mismatch(point, "this puts", type);
     }
 
-    private @Nullable String objectionToArithmetic(Line line) {
-        List<Expression> expressions = List.of();
-        if (line instanceof Line.Put put) {
-            expressions = put.fields();
-        } else if (line instanceof Line.If test) {
-            expressions = List.of(test.left(), test.right());
+    /** Null if it cannot be told. */
+    private Point.@Nullable Type typeOf(Expression expression) {
+        if (expression instanceof Expression.Operation operation) {
+            if (operation.operator() != Operator.CHOOSE) {
+                return operation.operator().givesTruth() ? Point.Type.BOOLEAN : Point.Type.NUMBER;
+            }
+            Point.Type type = typeOf(operation.operands().get(1));
+            return type == typeOf(operation.operands().get(2)) ? type : null;
         }
+        return expression instanceof Expression.Variable variable
+                ? variableTypes.get(variable.name())
+                : Point.Type.of(((Expression.Literal) expression).value());
+    }
+
+    private @Nullable String objectionToArithmetic(Line line) {
         boolean ordered = line instanceof Line.If test && test.relation().orders();
-        for (Expression expression : expressions) {
-            if (ordered || expression instanceof Expression.Operation) {
-                for (String variable : expression.variables()) {
-                    Point.Type type = variableTypes.getOrDefault(variable, Point.Type.NUMBER);
-                    if (type != Point.Type.NUMBER) {
-                        return "?" + variable + " is a " + type + ", and this line needs a number";
-                    }
-                }
+        for (Expression expression : line.expressions()) {
+            String objection = objectionToTypes(expression, ordered ? Point.Type.NUMBER : null);
+            if (objection != null) {
+                return objection;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String objectionToTypes(Expression expression, Point.@Nullable Type wanted) {
+        if (!(expression instanceof Expression.Operation operation)) {
+            Point.Type type = wanted == null ? null : typeOf(expression);
+            return type == null || type == wanted
+                    ? null
+                    : (expression instanceof Expression.Variable variable
+                                    ? shownAs.getOrDefault(variable.name(), "?" + variable.name())
+                                    : Names.quoted(String.valueOf(constant(expression))))
+                            + " is a " + type + ", and this line needs a " + wanted;
+        }
+        Operator operator = operation.operator();
+        for (int index = 0; index < operation.operands().size(); index++) {
+            Point.Type needed = operator.needsTruthAt(index)
+                    ? Point.Type.BOOLEAN
+                    : operator.needsNumbers()
+                            ? Point.Type.NUMBER
+                            : operator == Operator.CHOOSE
+                                    ? wanted
+                                    : typeOf(operation.operands().get(0));
+            String objection = objectionToTypes(operation.operands().get(index), needed);
+            if (objection != null) {
+                return objection;
             }
         }
         return null;

@@ -33,6 +33,12 @@ final class SheetNumbers {
         return number;
     }
 
+    static boolean looksLikeOne(String cell) {
+        String text = cell.replace('\u2212', '-');
+        return cell.length() <= MOST_CHARS
+                && (PLAIN.matcher(text).matches() || GROUPED.matcher(text).matches());
+    }
+
     static Value sample(String column, String cell, boolean pointIsDecimal) {
         if (NO_NUMBER.matcher(cell).matches()) {
             return Value.of(cell);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ public final class Site {
     private final List<StoreBag> bags;
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
+    private final Set<String> needingVersion4;
     private final ZoneId timeZone;
     private final SiteMap siteMap;
     private final Map<String, Residence> residences;
@@ -36,6 +38,7 @@ public final class Site {
             List<StoreBag> bags,
             List<Rule> rules,
             List<Interlock> interlocks,
+            Set<String> needingVersion4,
             ZoneId timeZone,
             Map<String, Residence> residences,
             List<Mistake> warnings) {
@@ -44,6 +47,7 @@ public final class Site {
         this.bags = List.copyOf(bags);
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
+        this.needingVersion4 = Set.copyOf(needingVersion4);
         this.timeZone = timeZone;
         siteMap = new StatedSites(residences, bags.stream().map(StoreBag::name).collect(Collectors.toSet()));
         this.residences = Collections.unmodifiableMap(residences);
@@ -90,6 +94,16 @@ public final class Site {
 
     public List<Rule> rules() {
         return rules;
+    }
+
+    /** Those that are neither loops nor only watch. */
+    public List<Rule> rulesThatFireOnMatches() {
+        return rules.stream().filter(Rule::firesOnMatches).toList();
+    }
+
+    /** Whether a coordinator of an earlier cluster version could not read the rule as it is written. */
+    public boolean needsVersion4(Rule rule) {
+        return !needingVersion4.isEmpty() && needingVersion4.contains(rule.name());
     }
 
     public List<Interlock> interlocks() {

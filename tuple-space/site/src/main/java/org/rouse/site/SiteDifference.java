@@ -1,14 +1,19 @@
 package org.rouse.site;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.Derivation;
 import org.rouse.rules.Interlock;
-import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.Setting;
 
 /**
  * What applying one site in place of another would add, change and remove, by name.
@@ -21,6 +26,7 @@ public record SiteDifference(
         Changes gateways,
         Changes devices,
         Changes bags,
+        Changes settings,
         Changes rules,
         Changes interlocks,
         List<String> moves,
@@ -34,14 +40,38 @@ public record SiteDifference(
         return new SiteDifference(
                 changes(before, after, Site::gateways, SiteGateway::name, gateway -> gateway),
                 changes(before, after, Site::devices, SiteDevice::name, device -> device),
-                changes(before, after, Site::bags, StoreBag::name, StoreBag::name),
-                changes(before, after, Site::rules, Rule::name, RuleText::print),
+                changes(before, after, site -> bags(site, Objects::isNull), StoreBag::name, StoreBag::name),
+                changes(before, after, site -> bags(site, Setting.class::isInstance), StoreBag::name, bag -> bag),
+                changes(before, after, SiteDifference::meanings, Meaning::name, meaning -> meaning),
                 changes(before, after, Site::interlocks, Interlock::name, interlock -> interlock),
                 before == null ? List.of() : moves(before, after),
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null
                         : after.timeZone().getId(),
                 withoutEffect);
+    }
+
+    /** A rule changes with the devices of its aggregates, although its text stays. */
+    private record Meaning(String name, String text, List<Integer> aggregates) {}
+
+    private static List<Meaning> meanings(Site site) {
+        Map<String, Integer> members = new HashMap<>();
+        bags(site, Aggregate.class::isInstance).forEach(bag -> members.put(bag.name(), bag.hashCode()));
+        return site.rules().stream()
+                .map(rule -> new Meaning(
+                        rule.name(),
+                        RuleText.print(rule),
+                        members.isEmpty()
+                                ? List.of()
+                                : rule.lines().stream()
+                                        .map(line -> members.get(line.bag()))
+                                        .filter(Objects::nonNull)
+                                        .toList()))
+                .toList();
+    }
+
+    private static List<StoreBag> bags(Site site, Predicate<@Nullable Derivation> kind) {
+        return site.bags().stream().filter(bag -> kind.test(bag.derivation())).toList();
     }
 
     private static List<String> moves(Site before, Site after) {

@@ -79,6 +79,7 @@ public final class SiteLoader {
                 book.bags(),
                 book.rules(),
                 book.interlocks(),
+                book.needingVersion4(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 buildings.residences(),
                 warnings.inOrder());

@@ -45,11 +45,7 @@ final class TemplateStrings {
                     seek.bag(),
                     seek.fields().stream().map(this::filled).toList());
         }
-        if (line instanceof Line.If test) {
-            return new Line.If(filled(test.left()), test.relation(), filled(test.right()), test.orUnordered());
-        }
-        Line.Put put = (Line.Put) line;
-        return put.withFields(put.fields().stream().map(this::filled).toList());
+        return line.withExpressions(this::filled);
     }
 
     /** The same list if no string has a variable, since a template's bags then share it. */
@@ -67,8 +63,15 @@ final class TemplateStrings {
                 : field;
     }
 
-    /** An operator takes only numbers, so no string stands inside one. */
+    /** The same object if nothing changes, since a template's rules then share it. */
     private Expression filled(Expression expression) {
+        if (expression instanceof Expression.Operation operation) {
+            List<Expression> operands =
+                    operation.operands().stream().map(this::filled).toList();
+            return operands.equals(operation.operands())
+                    ? operation
+                    : new Expression.Operation(operation.operator(), operands);
+        }
         return expression instanceof Expression.Literal literal && literal.value() instanceof Value.Text
                 ? new Expression.Literal(filled(literal.value()))
                 : expression;

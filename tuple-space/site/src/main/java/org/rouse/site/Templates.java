@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.rouse.rules.Names;
 import org.rouse.rules.Placeholders;
 import org.rouse.rules.RuleFile;
 
@@ -14,6 +15,7 @@ import org.rouse.rules.RuleFile;
 final class Templates {
     private static final long MOST_VISITS = 100_000_000;
 
+    private final Map<String, RuleFile> files;
     private final Globs globs;
     private final SiteFindings mistakes;
     private final SiteWeight weight;
@@ -30,32 +32,45 @@ final class Templates {
         }
     }
 
-    Templates(Globs globs, SiteWeight weight, SiteFindings mistakes) {
+    Templates(Map<String, RuleFile> files, Globs globs, SiteWeight weight, SiteFindings mistakes) {
+        this.files = files;
         this.weight = weight;
         this.globs = globs;
         this.mistakes = mistakes;
     }
 
-    /** Calls {@code each} for every turn. An inner loop may be empty for some turns, but not for all of them. */
-    void expand(String file, int line, List<RuleFile.Loop> loops, Consumer<Turn> each) {
-        int reached = run(file, line, loops, 0, new Turn(Map.of(), ""), each);
+    /** Calls {@code each} for every turn in which the file reaches the building of {@code place}. An inner loop may be empty for some turns, but not for all of them. */
+    void expand(String file, int line, List<RuleFile.Loop> loops, String place, Consumer<Turn> each) {
+        RuleFile source = requireNonNull(files.get(file));
+        int reached = run(file, line, loops, 0, new Turn(Map.of(), ""), turn -> {
+            if (source.reach().isEmpty() || source.reaches(Names.building(turn.fill(place)))) {
+                each.accept(turn);
+            }
+        });
         if (!hasRoom()) {
             if (!overflowReported) {
                 overflowReported = true;
                 mistakes.add(file, line, requireNonNullElse(weight.excess(), SiteWeight.tooManyItems()));
             }
-        } else if (reached < loops.size()) {
+        } else if (reached < loops.size() && (source.reach().isEmpty() || isForOneBuilding(file))) {
             RuleFile.Loop loop = loops.get(reached);
             mistakes.add(
                     file,
                     line,
-                    loop.overDevices()
-                            ? globs.noDevice(loop.glob(), loop.where())
-                            : loop.glob() + " matches no zone"
-                                    + (loop.where().tests().isEmpty() ? "" : " with these labels")
-                                    + "; a zone is the start of a device's name, up to one of its slashes"
-                                    + "; to go over devices, write: for device " + loop.variable() + " in");
+                    !loop.where().presences().isEmpty()
+                            ? "nothing matches " + loop.glob() + " and meets its has or lacks"
+                            : loop.overDevices()
+                                    ? globs.noDevice(loop.glob(), loop.where())
+                                    : loop.glob() + " matches no zone"
+                                            + (loop.where().tests().isEmpty() ? "" : " with these labels")
+                                            + "; a zone is the start of a device's name, up to one of its slashes"
+                                            + "; to go over devices, write: for device " + loop.variable() + " in");
         }
+    }
+
+    boolean isForOneBuilding(String file) {
+        List<RuleFile.FileReach> reach = requireNonNull(files.get(file)).reach();
+        return !reach.isEmpty() && reach.stream().anyMatch(RuleFile.FileReach::only);
     }
 
     boolean hasRoom() {
@@ -80,7 +95,10 @@ final class Templates {
                 : globs.zones(glob, loop.where(), file, line)) {
             Map<String, String> values = new HashMap<>(turn.values());
             values.put(loop.variable(), zone);
-            reached = Math.max(reached, run(file, line, loops, depth + 1, new Turn(values, zone), each));
+            Turn inner = new Turn(values, zone);
+            if (globs.meetsPresences(loop.where(), inner)) {
+                reached = Math.max(reached, run(file, line, loops, depth + 1, inner, each));
+            }
         }
         return reached;
     }

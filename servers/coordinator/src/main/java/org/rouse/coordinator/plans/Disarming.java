@@ -206,7 +206,7 @@ public final class Disarming {
     private void end(Rule rule) {
         String madeFor = rule.name().substring(rule.name().indexOf(':') + 1);
         if (!goesOutOfService(madeFor) && !consent.mayDisarm(rule.name())) {
-            ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority"));
+            ended.add(sentence(rule.name(), "the new site lacks it, or gives it a lower priority or watch only"));
         }
     }
 
@@ -227,12 +227,29 @@ public final class Disarming {
     }
 
     private static List<Rule> safetyRules(BuildingPlan plan) {
+        Map<String, List<String>> members = new HashMap<>();
+        plan.getBagsList().stream()
+                .filter(bag -> bag.getDerivation().hasAggregate())
+                .forEach(bag -> members.put(
+                        bag.getName(), bag.getDerivation().getAggregate().getDevicesList()));
         // The search for the word only saves parsing.
         return plan.getRulesList().stream()
                 .filter(text -> text.contains("safety"))
                 .map(RuleText::parseRule)
-                .filter(rule -> rule.priority() == Priority.SAFETY)
+                .filter(rule -> rule.priority() == Priority.SAFETY && !rule.watchOnly())
+                .map(rule -> members.isEmpty() ? rule : namingMembers(rule, members))
                 .toList();
+    }
+
+    /** A rule depends on the devices of its aggregates as on those of a glob. */
+    private static Rule namingMembers(Rule rule, Map<String, List<String>> members) {
+        List<Line> lines = rule.lines().stream()
+                .flatMap(line -> {
+                    List<String> devices = members.get(line.bag());
+                    return devices == null ? Stream.of(line) : devices.stream().map(line::on);
+                })
+                .toList();
+        return rule.withLines(lines, List.of(), null);
     }
 
     private static Set<String> bagsOf(Rule rule) {

@@ -18,7 +18,7 @@ final class HoldClaims {
     private final Map<String, Map<HoldClaim, Boolean>> byDevice = new HashMap<>();
 
     HoldClaims(Site site) {
-        for (Rule rule : site.rules()) {
+        for (Rule rule : site.rulesThatFireOnMatches()) {
             for (Line line : rule.lines()) {
                 if (line instanceof Line.Put put
                         && put.claims()

@@ -19,7 +19,8 @@ public final class IdleEdits {
             Map<String, StoreBagSpec> bags = new HashMap<>();
             change.before().getBagsList().forEach(bag -> bags.put(bag.getName(), bag));
             for (StoreBagSpec bag : change.after().getBagsList()) {
-                if (!bags.getOrDefault(bag.getName(), bag).equals(bag)) {
+                if (!bag.hasDerivation()
+                        && !bags.getOrDefault(bag.getName(), bag).equals(bag)) {
                     edits.add(
                             bag.getName() + " keeps the tuples that it has, since holds is put only when a bag is made;"
                                     + " change them with 'rouse txn'");

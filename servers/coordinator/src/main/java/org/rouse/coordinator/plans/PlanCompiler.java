@@ -21,6 +21,7 @@ import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -28,6 +29,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.TiedLines;
+import org.rouse.shard.state.Derivations;
 import org.rouse.shard.state.InterlockIndex;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
@@ -224,10 +226,13 @@ public final class PlanCompiler {
 
     private void addBags() {
         for (StoreBag bag : site.bags()) {
-            plan(Names.building(bag.name()))
+            StoreBagSpec.Builder spec = plan(Names.building(bag.name()))
                     .addBagsBuilder()
                     .setName(bag.name())
                     .addAllHolds(bag.holds().stream().map(Protos::data).toList());
+            if (bag.derivation() != null) {
+                spec.setDerivation(Derivations.spec(bag.derivation()));
+            }
         }
     }
 
@@ -242,7 +247,10 @@ public final class PlanCompiler {
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);
             }
-            if (rule.priority() == Priority.SAFETY) {
+            if (site.needsVersion4(rule)) {
+                plan(home).setHasSequences(true);
+            }
+            if (rule.priority() == Priority.SAFETY && !rule.watchOnly()) {
                 addSafetyRule(rule);
             }
             for (Line line : rule.when()) {

@@ -20,9 +20,10 @@ final class RuleHomes {
     static String of(Rule rule, Site site) {
         String first = site.siteMap().homeOf(rule);
         // Its alarms and the health that it reads stay in its own building.
-        if (rule.lines().stream()
-                .map(Line::bag)
-                .anyMatch(bag -> bag != null && !bag.equals(Names.CLOCK) && Names.isBuiltIn(bag))) {
+        if (!rule.firesOnMatches()
+                || rule.lines().stream()
+                        .map(Line::bag)
+                        .anyMatch(bag -> bag != null && !bag.equals(Names.CLOCK) && Names.isBuiltIn(bag))) {
             return first;
         }
         Set<String> taken = new HashSet<>();

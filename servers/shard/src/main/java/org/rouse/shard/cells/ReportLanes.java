@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Roster;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -48,11 +49,18 @@ final class ReportLanes {
                 addInputs(rule, unyielding);
             }
         }
+        Map<String, List<String>> members = new HashMap<>();
+        plan.derivations().forEach((bag, derivation) -> {
+            if (derivation instanceof Aggregate aggregate) {
+                members.put(bag, aggregate.devices());
+            }
+        });
+        members.forEach((bag, devices) -> unyielding.addAll(unyielding.contains(bag) ? devices : List.of()));
         // A plan does not say what another building's rules make of a bag, so they may be safety rules.
         callingPeople.addAll(plan.exported());
-        vital = withWhatFeeds(callingPeople, writers);
+        vital = withWhatFeeds(callingPeople, writers, members);
         writers.keySet().stream().filter(bag -> !plan.owns(bag)).forEach(callingPeople::add);
-        unmerged = withWhatFeeds(callingPeople, writers);
+        unmerged = withWhatFeeds(callingPeople, writers, members);
         rules.forEach(this::keepWhatNoSummaryTells);
     }
 
@@ -77,11 +85,13 @@ final class ReportLanes {
         return members.stream().filter(lane).map(DeviceSpec::getAddress).toList();
     }
 
-    private static Set<String> withWhatFeeds(List<String> bags, Map<String, List<Rule>> writers) {
+    private static Set<String> withWhatFeeds(
+            List<String> bags, Map<String, List<Rule>> writers, Map<String, List<String>> members) {
         Set<String> found = new HashSet<>();
         Set<String> followed = new HashSet<>();
         for (ArrayDeque<String> next = new ArrayDeque<>(bags); !next.isEmpty(); ) {
             String bag = next.remove();
+            next.addAll(found.contains(bag) ? List.of() : members.getOrDefault(bag, List.of()));
             for (Rule writer : found.add(bag) ? writers.getOrDefault(bag, List.of()) : List.<Rule>of()) {
                 if (followed.add(writer.name())) {
                     addInputs(writer, next);

@@ -1,5 +1,6 @@
 package org.rouse.shard.clients;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.rouse.messages.Protos.word;
 
 import java.time.Instant;
@@ -19,6 +20,10 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Durations;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -36,6 +41,7 @@ import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Notes;
 import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
@@ -172,6 +178,11 @@ public final class Explainer {
                     + fault.cause() + ").");
         } else if (unmet < rule.when().size()) {
             explanation.addFacts("It does not match: " + text(rule.when().get(unmet)) + " is not met.");
+        } else if (rule.watchOnly()) {
+            explanation.addFacts("It matches, but only watches.");
+        } else if (rule.isLoop()) {
+            explanation.addFacts("It has a turn every " + Durations.print(rule.period())
+                    + ", which commits only if it changes something.");
         } else if (held != null && !held.getWhy().isEmpty() && !held.hasSinceSteadyUs()) {
             explanation.addFacts("It needs a new match: " + held.getWhy() + ".");
         } else if (mark != null && mark.getFired()) {
@@ -221,6 +232,19 @@ public final class Explainer {
             tenure.plan().interlocks().on(name).stream()
                     .limit(TUPLES_SHOWN)
                     .forEach(interlock -> explanation.addFacts("The interlock " + interlock.name() + " names it."));
+        }
+        Derivation derivation = tenure.plan().derivations().get(name);
+        if (derivation instanceof Aggregate aggregate) {
+            explanation.addFacts("It is the " + aggregate.kind().word() + " of " + aggregate.point() + " over "
+                    + aggregate.devices().size() + " devices, such as "
+                    + aggregate.devices().get(0) + ", with a quorum of " + aggregate.quorum() + ".");
+            aggregate.devices().stream()
+                    .filter(member -> !requireNonNullElse(HealthFacts.shown(tenure.state(), member), Fitness.SILENT)
+                            .isTrusted())
+                    .limit(TUPLES_SHOWN)
+                    .forEach(member -> explanation.addFacts("It leaves out " + member + ", which is not healthy."));
+        } else if (derivation instanceof Derivation.LoopState loop) {
+            explanation.addFacts("It holds the last step of the loop " + loop.rule() + ".");
         }
         tenure.state().staged().on(name).stream()
                 .filter(part -> part.getOpsCount() > 0)

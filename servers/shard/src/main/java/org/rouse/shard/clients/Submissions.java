@@ -28,6 +28,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.Setting;
 import org.rouse.rules.SyntaxException;
 import org.rouse.rules.TiedLines;
 import org.rouse.shard.home.Home;
@@ -197,6 +198,17 @@ public final class Submissions {
                     cause,
                     Reason.INVALID,
                     "not every coordinator knows under holds yet; leave it out, or finish the upgrade first");
+        } else if (!submit.getSetting().isEmpty()
+                && !(tenure.plan().derivations().get(submit.getSetting()) instanceof Setting)) {
+            refuse(
+                    cause,
+                    Reason.INVALID,
+                    submit.getSetting() + " is no setpoint or schedule; 'rouse settings' lists them");
+        } else if (tenure.clusterVersion() < 4 && RuleText.needsVersion4(lines)) {
+            refuse(
+                    cause,
+                    Reason.INVALID,
+                    "not every coordinator knows sqrt and conditions yet; finish the upgrade first");
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + tenure.building());
         } else {

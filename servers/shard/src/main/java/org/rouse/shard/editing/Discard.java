@@ -24,20 +24,24 @@ import org.rouse.tuples.Value;
  *
  * @param points those of the device that go or change their kind; none for a store bag
  * @param declared the tuples that the old plan starts them with, which a rollback would bring back
+ * @param isSetting whether it is a setpoint or schedule, whose value follows from its other tuples
  */
-public record Discard(String bag, Set<Value> points, List<Tuple> declared) {
+public record Discard(String bag, Set<Value> points, List<Tuple> declared, boolean isSetting) {
     public static List<Discard> allOf(BuildingPlan old, BuildingPlan next, Succession succession) {
         Set<String> stores =
                 next.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
         List<Discard> discards = new ArrayList<>();
         for (StoreBagSpec bag : old.getBagsList()) {
-            if (!stores.contains(bag.getName())) {
+            if (!stores.contains(bag.getName())
+                    && !bag.getDerivation().hasAggregate()
+                    && !bag.getDerivation().hasLoop()) {
                 discards.add(new Discard(
                         bag.getName(),
                         Set.of(),
                         bag.getKept()
                                 ? List.of()
-                                : bag.getHoldsList().stream().map(Protos::tuple).toList()));
+                                : bag.getHoldsList().stream().map(Protos::tuple).toList(),
+                        bag.hasDerivation()));
             }
         }
         for (DeviceSpec device : old.getDevicesList()) {
@@ -53,7 +57,7 @@ public record Discard(String bag, Set<Value> points, List<Tuple> declared) {
                 }
             }
             if (!points.isEmpty()) {
-                discards.add(new Discard(device.getName(), points, declared));
+                discards.add(new Discard(device.getName(), points, declared, false));
             }
         }
         return discards;
@@ -69,7 +73,9 @@ public record Discard(String bag, Set<Value> points, List<Tuple> declared) {
         declared.forEach(tuple -> spare.merge(tuple, 1, Integer::sum));
         List<Tuple> lost = new ArrayList<>();
         for (Tuple tuple : tuples) {
-            if ((isWhole() || points.contains(tuple.get(0))) && spare.merge(tuple, -1, Integer::sum) < 0) {
+            if (!(isSetting && tuple.size() == 1)
+                    && (isWhole() || points.contains(tuple.get(0)))
+                    && spare.merge(tuple, -1, Integer::sum) < 0) {
                 lost.add(tuple);
             }
         }

@@ -17,14 +17,14 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 
 /** Logs the failures of rules that no transaction tells of, and the alarms that go with them. */
-final class FailureLog {
+public final class FailureLog {
     /** A text names no more bags than this. The outcome lists them all. */
     private static final int MOST_NAMED = 5;
 
     private final Tenure tenure;
     private final Home home;
 
-    FailureLog(Tenure tenure, Home home) {
+    public FailureLog(Tenure tenure, Home home) {
         this.tenure = tenure;
         this.home = home;
     }
@@ -80,12 +80,12 @@ final class FailureLog {
     }
 
     /** An attempt that ends as it begins. */
-    void abort(Rule rule, Reason reason, String bag, String detail) {
+    public void abort(Rule rule, Reason reason, String bag, String detail) {
         record(aborted(rule, reason, bag, detail));
     }
 
     /** It stays until somebody acknowledges it. */
-    void alarm(String kind, Rule rule, String text) {
+    public void alarm(String kind, Rule rule, String text) {
         tenure.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()

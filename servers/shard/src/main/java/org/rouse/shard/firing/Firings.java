@@ -92,7 +92,8 @@ public final class Firings {
     /** A rule whose text is unchanged keeps its match, its timer and its firings. One that is in quarantine is not run at all. */
     public void followPlan() {
         Map<Long, Rule> rules = new LinkedHashMap<>(tenure.plan().rules());
-        rules.entrySet().removeIf(rule -> isSetAside(rule.getKey(), rule.getValue()));
+        rules.entrySet()
+                .removeIf(rule -> !rule.getValue().firesOnMatches() || isSetAside(rule.getKey(), rule.getValue()));
         Map<String, Trigger> edited = new HashMap<>();
         Set<String> names = rules.values().stream().map(Rule::name).collect(Collectors.toSet());
         triggers.forEach((id, trigger) -> {

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Wiring;
@@ -54,6 +55,7 @@ public final class HealthBag implements Cells.Listener {
     private final Devices devices;
     private final Heartbeats heartbeats;
     private final Watermarks watermarks;
+    private final Consumer<String> onDiagnosed;
     private final Map<String, Service> services = new HashMap<>();
     private final Map<String, Service> radios = new HashMap<>();
     private final Set<DeviceSpec> news = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -64,7 +66,9 @@ public final class HealthBag implements Cells.Listener {
     /** Whether a cell has a gateway, or one with a radio, and since when this leader has seen it so. */
     private record Service(boolean served, long sinceUs) {}
 
-    public HealthBag(Tenure tenure, Cells cells, Participant participant, Watermarks watermarks) {
+    public HealthBag(
+            Tenure tenure, Cells cells, Participant participant, Watermarks watermarks, Consumer<String> onDiagnosed) {
+        this.onDiagnosed = onDiagnosed;
         this.watermarks = watermarks;
         this.tenure = tenure;
         this.cells = cells;
@@ -160,6 +164,7 @@ public final class HealthBag implements Cells.Listener {
                             .setDiagnosed(Diagnosed.newBuilder()
                                     .setEntry(Protos.data(new Entry(tenure.uniqueId(), tuple)))
                                     .setSteadyUs(tenure.steadyUs())));
+            onDiagnosed.accept(device.getName());
         }
     }
 

@@ -145,6 +145,7 @@ final class RoundRequests {
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
+                .setDerives(transaction.work.owner().derives())
                 .setWouldProbe(!transaction.caution.probes())
                 .setProbed(transaction.caution.probes())
                 .setFinding(probed.getFinding())

@@ -83,6 +83,11 @@ public record Work(
             return null;
         }
 
+        /** Whether it may change what a derived bag shows. */
+        default boolean derives() {
+            return false;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;

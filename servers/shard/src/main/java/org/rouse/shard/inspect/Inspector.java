@@ -77,6 +77,7 @@ public final class Inspector {
         switch (request.getView()) {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
             case RULES -> rules(request, search).forEach(found::addRules);
+            case SETTINGS -> SettingRows.page(tenure, request, search).forEach(found::addSettings);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
             case LOCKS -> locks(request, search).forEach(found::addLocks);
             case BATTERIES -> batteries(request, search).forEach(found::addBatteries);
@@ -211,7 +212,7 @@ public final class Inspector {
         Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
                         || setAside.contains(rule.name())
                 ? "disabled"
-                : throttled.contains(rule.name()) ? "throttled" : "enabled";
+                : throttled.contains(rule.name()) ? "throttled" : rule.watchOnly() ? "watching" : "enabled";
         FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
         for (Rule rule : tenure.plan().rules().values()) {
             if (search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))

@@ -20,6 +20,10 @@ public sealed interface Culprit {
         return new Input(Protos.text(txn), "the then of " + Protos.text(txn));
     }
 
+    static Input derived(String bag) {
+        return new Input(bag, "the working out of " + bag);
+    }
+
     static Input holdsOn(String device) {
         return new Input(device, "the end of a hold on " + device);
     }

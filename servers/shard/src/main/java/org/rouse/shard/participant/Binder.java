@@ -220,7 +220,8 @@ final class Binder {
                 devices.put(effect.bag(), device);
             }
         }
-        Progress held = holdGuard.objection(branch, effects);
+        Progress held = DerivedBagGuard.objection(tenure, branch, effects);
+        held = held != null ? held : holdGuard.objection(branch, effects);
         held = held != null ? held : interlockGuard.objection(branch, effects);
         if (held != null) {
             return held;

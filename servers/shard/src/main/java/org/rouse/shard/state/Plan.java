@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.StoreBagSpec;
+import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -36,6 +38,7 @@ public final class Plan {
     private final Set<String> farAlternatives = new HashSet<>();
     private final String health;
     private final InterlockIndex interlocks;
+    private final Map<String, Derivation> derivations = new LinkedHashMap<>();
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
     private volatile byte @Nullable [] bytes;
@@ -69,6 +72,9 @@ public final class Plan {
         this.source = interned.build();
         health = Names.health(source.getBuilding());
         interlocks = new InterlockIndex(source);
+        source.getBagsList().stream()
+                .filter(StoreBagSpec::hasDerivation)
+                .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
         List.of(Names.CLOCK, Names.ALARMS, health).forEach(bag -> storeBags.put(bag, true));
@@ -139,6 +145,11 @@ public final class Plan {
 
     public InterlockIndex interlocks() {
         return interlocks;
+    }
+
+    /** Of the store bags that the shard keeps up to date itself. */
+    public Map<String, Derivation> derivations() {
+        return derivations;
     }
 
     public Set<String> stores() {

@@ -19,16 +19,10 @@ final class SharedFields {
 
     /** An equal rule. */
     Rule in(Rule rule) {
-        return new Rule(
-                rule.name(),
-                rule.priority(),
-                rule.deadline(),
-                rule.dwell(),
+        return rule.withLines(
                 in(rule.when()),
                 in(rule.actions()),
-                rule.otherwise() == null ? null : in(requireNonNull(rule.otherwise())),
-                rule.rest(),
-                rule.acrossSites());
+                rule.otherwise() == null ? null : in(requireNonNull(rule.otherwise())));
     }
 
     private List<Line> in(List<Line> lines) {

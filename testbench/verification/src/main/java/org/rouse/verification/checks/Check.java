@@ -42,6 +42,9 @@ public enum Check {
     HELD_TOGETHER(HeldTogether::check),
     DEADBAND(Deadbands::check),
     TRUE_HEALTH(TrueHealth::check),
+    TRUE_AGGREGATES(TrueAggregates::check),
+    TRUE_SETTINGS(TrueSettings::check),
+    LOOP_STEPS(LoopSteps::check),
     ALARMS_KEPT(AlarmsKept::check);
 
     private final BiConsumer<History, Findings> judge;

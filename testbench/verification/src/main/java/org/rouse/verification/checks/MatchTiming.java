@@ -32,7 +32,7 @@ final class MatchTiming {
 
     static void check(History history, Findings findings) {
         JudgedRoom room = new JudgedRoom(history);
-        for (Rule rule : history.scenario().site().rules()) {
+        for (Rule rule : history.scenario().site().rulesThatFireOnMatches()) {
             if (rule.when().size() == 1 && Binding.consumes(rule)) {
                 eventsInOrder(history, rule, findings);
             }

@@ -38,7 +38,7 @@ final class NoFalseMiss {
 
     static void check(History history, Findings findings) {
         JudgedRoom room = new JudgedRoom(history);
-        for (Rule rule : history.scenario().site().rules()) {
+        for (Rule rule : history.scenario().site().rulesThatFireOnMatches()) {
             List<Attempt> records = history.failures(rule).stream()
                     .filter(attempt -> attempt.missed() && !attempt.doubt().mayHaveMissed())
                     .toList();

@@ -56,7 +56,7 @@ final class NoMatchForgotten {
         if (history.hadFaults() || ExpectedClock.isSetBackOrForward(history.scenario(), history.endUs())) {
             unpredictable.add(Names.CLOCK);
         }
-        for (Rule rule : history.scenario().site().rules()) {
+        for (Rule rule : history.scenario().site().rulesThatFireOnMatches()) {
             if (rule.lines().stream().noneMatch(line -> unpredictable.contains(line.bag()))) {
                 watch(new RuleWatch(history, rule, world));
             }

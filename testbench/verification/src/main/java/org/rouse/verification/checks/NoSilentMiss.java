@@ -39,7 +39,7 @@ final class NoSilentMiss {
 
     static void check(History history, Findings findings) {
         NoSilentMiss check = new NoSilentMiss(history, findings);
-        history.scenario().site().rules().forEach(check::judge);
+        history.scenario().site().rulesThatFireOnMatches().forEach(check::judge);
     }
 
     /** Each match claims the earliest attempt that can be its own, which leaves the most for the later ones. */

@@ -62,7 +62,7 @@ final class OnceAMatch {
 
     static void check(History history, Findings findings) {
         JudgedRoom room = new JudgedRoom(history);
-        for (Rule rule : history.scenario().site().rules()) {
+        for (Rule rule : history.scenario().site().rulesThatFireOnMatches()) {
             List<Commit> firings = Binding.consumes(rule) ? List.of() : history.firings(rule);
             Matches matches = firings.size() < 2 ? null : room.matchesOf(rule, Binding.signature(rule));
             RoomTimeline real = matches == null ? null : matches.real(null);

@@ -68,7 +68,8 @@ final class OneResult {
         }
         if (!attempt.committed()
                 && !(attempt.key() == null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
-                && !(attempt.rule() != null && "missed".equals(attempt.reason()))
+                && !(attempt.rule() != null
+                        && ("missed".equals(attempt.reason()) || LoopSteps.WATCHING.equals(attempt.reason())))
                 && (attempt.reason() == null
                         || !REASONS.getOrDefault(attempt.outcome(), Set.of()).contains(attempt.reason()))) {
             findings.add(attempt.txn() + " failed without a reason that its outcome can have", attempt);

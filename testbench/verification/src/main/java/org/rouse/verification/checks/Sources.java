@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rouse.record.RecordedOp;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
@@ -11,6 +13,8 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Request;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
 
@@ -32,6 +36,10 @@ final class Sources {
     /** A key that was sent with several texts has several. A follow-up has none. */
     List<Source> of(Commit commit) {
         Rule rule = history.rule(commit.attempt().rule());
+        if (rule != null && rule.isLoop()) {
+            return List.of(new Source(
+                    commit.ops().stream().map(op -> lineOfStep(op, rule)).toList(), 0, rule.priority()));
+        }
         if (rule != null) {
             Rule followed = Followed.by(commit, rule);
             return List.of(new Source(followed.lines(), followed.when().size(), rule.priority()));
@@ -40,6 +48,27 @@ final class Sources {
                 .map(request -> new Source(lines(request.ops()), 0, request.priority()))
                 .distinct()
                 .toList();
+    }
+
+    /** A loop's step has its values worked out already. {@link LoopSteps} judges those. */
+    private static Line lineOfStep(RecordedOp op, Rule loop) {
+        List<Value> fields = op.tuple() == null ? List.of() : op.tuple().fields();
+        if (op.verb() != RecordedOp.Verb.PUT && op.claim() == null) {
+            return new Line.Seek(
+                    Line.Verb.valueOf(op.verb().name()),
+                    op.bag(),
+                    fields.stream()
+                            .map(field -> new Line.Field(null, Condition.ANY))
+                            .toList());
+        }
+        List<Expression> literals =
+                fields.stream().<Expression>map(Expression.Literal::new).toList();
+        return new Line.Put(op.bag(), literals)
+                .underHolds(loop.actions().stream()
+                        .anyMatch(line -> line instanceof Line.Put put
+                                && put.underHolds()
+                                && put.bag().equals(op.bag())
+                                && put.fields().get(0).equals(literals.get(0))));
     }
 
     /** A request's lines with its globs expanded. One that cannot be read has none, so any op is a flaw. */

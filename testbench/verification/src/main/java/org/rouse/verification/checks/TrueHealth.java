@@ -58,7 +58,7 @@ final class TrueHealth {
         }
     }
 
-    private static boolean mayShow(Outages outages, DeviceHistory device, Fitness fitness, long fromUs, long toUs) {
+    static boolean mayShow(Outages outages, DeviceHistory device, Fitness fitness, long fromUs, long toUs) {
         if (device.spec().outOfService() || fitness == Fitness.OUT_OF_SERVICE) {
             return device.spec().outOfService() && fitness == Fitness.OUT_OF_SERVICE;
         }

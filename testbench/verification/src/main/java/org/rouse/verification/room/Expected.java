@@ -40,7 +40,7 @@ public record Expected(
         }
         long warmupUs = Times.micros(history.scenario().settings().warmup());
         List<Expected> expected = new ArrayList<>();
-        for (Rule rule : history.scenario().site().rules()) {
+        for (Rule rule : history.scenario().site().rulesThatFireOnMatches()) {
             List<Stimulus> ofRule = rows.getOrDefault(rule.name(), List.of());
             @Nullable Commit[] servers = new Commit[ofRule.size()];
             Map<String, RoomTimeline> sensed = new HashMap<>(2);

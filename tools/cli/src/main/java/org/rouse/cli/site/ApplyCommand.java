@@ -36,6 +36,9 @@ public final class ApplyCommand implements Callable<Integer> {
     private WaiverOptions harm;
 
     @Mixin
+    private OneBuildingOption reach;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -43,10 +46,15 @@ public final class ApplyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Map<String, String> files = SiteFiles.read(folder).files();
+        SiteFiles written = SiteFiles.read(folder);
         RouseClient client = cluster.client();
+        OneBuildingOption.Edit edit = reach.edit(written, base, client);
+        Map<String, String> files = edit.files().files();
         long judged = HarmScreen.pass(
-                () -> SiteLoader.load(SiteFiles.of(files), ForkJoinPool.commonPool()), base, harm.waivers(), client);
+                () -> SiteLoader.load(SiteFiles.of(files), ForkJoinPool.commonPool()),
+                edit.base(),
+                harm.waivers(),
+                client);
         output.progress("Sending " + Output.count(files.size(), "file") + ", and waiting for every building...");
         AppliedSite applied = client.apply(files, why, judged, harm.waivers());
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));

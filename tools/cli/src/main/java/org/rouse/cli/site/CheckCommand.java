@@ -10,6 +10,7 @@ import org.rouse.site.Mistake;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
+import org.rouse.site.StoreBag;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,7 +31,7 @@ public final class CheckCommand implements Callable<Integer> {
                 site.buildings().size(),
                 site.gateways().size(),
                 site.devices().size(),
-                site.bags().size(),
+                (int) site.bags().stream().filter(StoreBag::isDeclared).count(),
                 site.rules().size(),
                 site.interlocks().size(),
                 site.warnings().stream().map(Mistake::toString).toList());

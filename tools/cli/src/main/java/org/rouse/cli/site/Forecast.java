@@ -25,7 +25,9 @@ import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
+import org.rouse.rules.PiBlock;
 import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
@@ -42,7 +44,7 @@ import org.rouse.tuples.Value;
  * @param rules each rule that is new or changed, or reads a name that passes to another device, or a clock that moves to another zone;
  *     and each that a change of health sets off
  */
-record Forecast(long chargeUc, List<Prospect> rules) {
+record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
     private static final double SECONDS_A_DAY = 86_400;
 
     /** {@code affordableADay} is how often it could fire before its poorest device had spent its allowance on it alone. */
@@ -59,13 +61,14 @@ record Forecast(long chargeUc, List<Prospect> rules) {
      * @param disabled the rules of the new site that would be disabled
      * @param mismatched the devices whose points would no longer be the site's
      */
-    record Before(List<Rule> rules, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
-        static final Before NOTHING = new Before(List.of(), Map.of(), Set.of(), Set.of());
+    record Before(@Nullable Site site, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
+        static final Before NOTHING = new Before(null, Map.of(), Set.of(), Set.of());
     }
 
     static Forecast of(
             Site site, SiteDifference difference, Before before, Instant when, Function<String, List<Tuple>> reader) {
-        Set<Rule> old = new HashSet<>(before.rules);
+        Set<Rule> old = new HashSet<>(before.site == null ? List.of() : before.site.rules());
+        Map<String, List<Tuple>> derived = DerivedOutlook.of(before.site, site, when, reader);
         Predicate<Rule> keepsItsMatch = rule -> old.contains(rule) || old.contains(Owners.removedFrom(rule));
         Set<String> names = new HashSet<>(difference.rules().added());
         names.addAll(difference.rules().changed());
@@ -75,7 +78,9 @@ record Forecast(long chargeUc, List<Prospect> rules) {
         HealthOutlook health = new HealthOutlook(site, difference, before);
         Predicate<Rule> isTouched = rule -> names.contains(rule.name())
                 || watched(rule)
-                        .anyMatch(bag -> formerNames.containsKey(bag) || (movesClock && bag.equals(Names.CLOCK)));
+                        .anyMatch(bag -> formerNames.containsKey(bag)
+                                || derived.containsKey(bag)
+                                || (movesClock && bag.equals(Names.CLOCK)));
         List<Rule> rules = site.rules().stream()
                 .filter(isTouched.or(rule -> watched(rule).anyMatch(health::mayChange)))
                 .toList();
@@ -85,58 +90,71 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                 .forEach(added::add);
         added.removeAll(formerNames.keySet());
         Map<String, List<Tuple>> fresh = firstTuples(site, difference, added);
+        fresh.putAll(derived);
         if (movesClock) {
             fresh.put(Names.CLOCK, ClockFace.at(LocalDateTime.ofInstant(when, site.timeZone())));
         }
-        List<String> asked = Stream.concat(
-                        rules.stream()
-                                .flatMap(Forecast::watched)
-                                .filter(bag -> !fresh.containsKey(bag))
-                                .map(bag -> formerNames.getOrDefault(bag, bag)),
-                        rules.stream().filter(keepsItsMatch).flatMap(Forecast::watched))
-                .distinct()
-                .toList();
-        Map<String, List<Tuple>> now = new HashMap<>();
-        Together.map(asked, bag -> Map.entry(bag, reader.apply(bag)))
-                .forEach(read -> now.put(read.getKey(), read.getValue()));
+        Stream<String> asked = Stream.concat(
+                rules.stream()
+                        .flatMap(Forecast::watched)
+                        .filter(bag -> !fresh.containsKey(bag))
+                        .map(bag -> formerNames.getOrDefault(bag, bag)),
+                rules.stream().filter(keepsItsMatch).flatMap(Forecast::watched));
+        Map<String, List<Tuple>> now = readAll(asked, reader);
         Map<String, List<Tuple>> after = new HashMap<>(now);
         after.replaceAll(health::after);
+        Function<String, List<Tuple>> contents =
+                bag -> fresh.getOrDefault(bag, after.getOrDefault(formerNames.getOrDefault(bag, bag), List.of()));
+        List<Rule> acting = new ArrayList<>();
         List<Prospect> prospects = new ArrayList<>();
         for (Rule rule : rules) {
-            Map<String, Value> match = match(
-                    rule,
-                    bag -> fresh.getOrDefault(bag, after.getOrDefault(formerNames.getOrDefault(bag, bag), List.of())));
+            Map<String, Value> match = match(rule, contents);
             boolean isNew = match != null
                     && !(keepsItsMatch.test(rule)
                             && match.equals(match(rule, bag -> now.getOrDefault(bag, List.of()))));
-            boolean fires = isNew && rule.dwell().isZero() && !before.disabled.contains(rule.name());
+            boolean acts = isNew && !rule.watchOnly() && !before.disabled.contains(rule.name());
+            if (acts) {
+                acting.add(rule);
+            }
+            boolean fires = acts && rule.dwell().isZero();
             if (fires || isTouched.test(rule)) {
                 prospects.add(prospect(site, rule, fires));
             }
         }
+        Stream<String> unread = acting.stream()
+                .flatMap(rule -> rule.lines().stream())
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .filter(bag -> !fresh.containsKey(bag) && !bag.equals(Names.ALARMS))
+                .map(bag -> formerNames.getOrDefault(bag, bag))
+                .filter(bag -> before.site != null && !after.containsKey(bag));
+        after.putAll(readAll(unread, reader));
         return new Forecast(
                 Math.round(PART_UC
                         * prospects.stream()
                                 .filter(Prospect::firesAtOnce)
                                 .mapToInt(Prospect::devices)
                                 .sum()),
-                prospects);
+                prospects,
+                acting.stream()
+                        .flatMap(rule -> OutputMove.of(site, rule, contents).stream())
+                        .toList());
     }
 
     private static Stream<String> watched(Rule rule) {
-        return rule.when().stream().map(Line::bag).filter(Objects::nonNull);
+        return (rule.isLoop() ? rule.lines() : rule.when())
+                .stream().map(Line::bag).filter(Objects::nonNull);
     }
 
     /** The values that the rule's actions would use, or null if it does not match. */
     private static @Nullable Map<String, Value> match(Rule written, Function<String, List<Tuple>> bags) {
         Rule rule = written.runnable();
-        Matcher.Result match = Matcher.solve(rule.when(), Map.of(), (bag, pattern) -> {
-            List<Tuple> tuples = bags.apply(bag);
-            return IntStream.range(0, tuples.size())
-                    .mapToObj(id -> new Entry(id, tuples.get(id)))
-                    .filter(entry -> pattern.fits(entry.tuple()))
-                    .iterator();
-        });
+        List<Line> lines = rule.isLoop()
+                ? rule.lines().stream()
+                        .filter(line -> line.variables().stream().noneMatch(PiBlock::isSupplied))
+                        .toList()
+                : rule.when();
+        Matcher.Result match = Matcher.solve(lines, Map.of(), bags(bags));
         if (!(match instanceof Matcher.Solution solution)) {
             return null;
         }
@@ -147,6 +165,23 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                         .flatMap(line -> line.variables().stream())
                         .toList());
         return used;
+    }
+
+    static Bags bags(Function<String, List<Tuple>> contents) {
+        return (bag, pattern) -> {
+            List<Tuple> tuples = contents.apply(bag);
+            return IntStream.range(0, tuples.size())
+                    .mapToObj(id -> new Entry(id, tuples.get(id)))
+                    .filter(entry -> pattern.fits(entry.tuple()))
+                    .iterator();
+        };
+    }
+
+    static Map<String, List<Tuple>> readAll(Stream<String> names, Function<String, List<Tuple>> reader) {
+        Map<String, List<Tuple>> contents = new HashMap<>();
+        Together.map(names.distinct().toList(), bag -> Map.entry(bag, reader.apply(bag)))
+                .forEach(read -> contents.put(read.getKey(), read.getValue()));
+        return contents;
     }
 
     private static Prospect prospect(Site site, Rule rule, boolean firesAtOnce) {
@@ -179,7 +214,7 @@ record Forecast(long chargeUc, List<Prospect> rules) {
 
     static List<Tuple> read(RouseClient client, String bag) {
         try {
-            return client.read(bag, null).entries().stream()
+            return client.read(bag, null, Names.isHealth(bag) ? 10_000 : 1_000).entries().stream()
                     .map(entry -> Tuple.ofPlain(entry.tuple()))
                     .toList();
         } catch (RejectedException rejected) {

@@ -34,6 +34,7 @@ record HoldOutlook(List<String> waiting, List<String> ending) {
 
     private static List<String> names(Site site, Predicate<Rule> chosen) {
         return site.rules().stream()
+                .filter(rule -> !rule.watchOnly())
                 .filter(chosen)
                 .map(rule -> rule.name().split(":", 2)[0])
                 .distinct()
@@ -42,11 +43,14 @@ record HoldOutlook(List<String> waiting, List<String> ending) {
 
     /** Nothing outranks a new {@code safety} hold. */
     private static boolean mayWait(Site site, Rule rule, List<Line> course) {
-        return TiedLines.ties(rule.when(), course, take -> {
-                    Point point = point(
-                            site, take.bag(), take.fields().get(0).condition().only());
-                    return point != null && point.role() == Point.Role.EVENT;
-                })
+        return (rule.isLoop()
+                        || TiedLines.ties(rule.when(), course, take -> {
+                            Point point = point(
+                                    site,
+                                    take.bag(),
+                                    take.fields().get(0).condition().only());
+                            return point != null && point.role() == Point.Role.EVENT;
+                        }))
                 && course.stream()
                         .anyMatch(line -> line instanceof Line.Put put
                                 && !put.underHolds()

@@ -36,6 +36,9 @@ public final class PlanCommand implements Callable<Integer> {
     private Path folder;
 
     @Mixin
+    private OneBuildingOption reach;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -49,15 +52,19 @@ public final class PlanCommand implements Callable<Integer> {
             Forecast forecast,
             RadioOutlook radio,
             HeartbeatCost heartbeats,
+            List<LoopCost> loops,
             HoldOutlook holds) {}
 
     @Override
     public Integer call() throws IOException {
-        Site site = SiteLoader.load(SiteFiles.read(folder), ForkJoinPool.commonPool());
-        site.warnings().forEach(warning -> output.progress("warning: " + warning));
+        SiteFiles written = SiteFiles.read(folder);
+        Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
+        whole.warnings().forEach(warning -> output.progress("warning: " + warning));
         RouseClient client = cluster.client();
         Status status = client.status();
         long base = status.siteVersion();
+        SiteFiles files = reach.edit(written, base, client).files();
+        Site site = files.equals(written) ? whole : SiteLoader.load(files);
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
         SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
         SiteDifference difference =
@@ -66,7 +73,7 @@ public final class PlanCommand implements Callable<Integer> {
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : new Forecast.Before(
-                        inForce.rules(),
+                        inForce,
                         preview.renames(),
                         preview.disabledRules(Upheaval.disabled(status)),
                         Set.copyOf(preview.otherPoints()));
@@ -78,6 +85,7 @@ public final class PlanCommand implements Callable<Integer> {
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
                 RadioOutlook.of(site, status, client),
                 HeartbeatCost.of(inForce, site),
+                LoopCost.of(site, difference),
                 HoldOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
@@ -89,6 +97,7 @@ public final class PlanCommand implements Callable<Integer> {
         describe(lines, "gateway", plan.difference.gateways());
         describe(lines, "device", plan.difference.devices());
         describe(lines, "bag", plan.difference.bags());
+        describe(lines, "setting", plan.difference.settings());
         describe(lines, "rule", plan.difference.rules());
         describe(lines, "interlock", plan.difference.interlocks());
         list(lines, "Moves", "building", plan.difference.moves());
@@ -122,6 +131,11 @@ public final class PlanCommand implements Callable<Integer> {
                         .filter(Forecast.Prospect::firesAtOnce)
                         .map(Forecast.Prospect::rule)
                         .toList());
+        list(
+                lines,
+                "Commands anew",
+                "output",
+                plan.forecast.moves().stream().map(OutputMove::sentence).toList());
         if (plan.forecast.chargeUc() > 0) {
             lines.add(String.format(
                     Locale.ROOT, "That is likely to cost %,d µC over all devices.", plan.forecast.chargeUc()));
@@ -131,9 +145,15 @@ public final class PlanCommand implements Callable<Integer> {
                 .min(Comparator.comparing(rule -> requireNonNull(rule.affordableADay())))
                 .ifPresent(rule -> lines.add("The tightest battery allowance pays for about " + rule.affordableADay()
                         + " firings a day, of " + rule.rule() + "."));
+        list(
+                lines,
+                "Costs at most, if its outputs change at every turn",
+                "loop",
+                plan.loops.stream().map(LoopCost::sentence).toList());
         lines.addAll(plan.heartbeats.lines());
         describe(lines, plan.holds);
-        lines.add("To apply just this: rouse apply " + folder + (plan.base == 0 ? "" : " --base " + plan.base));
+        lines.add("To apply just this: rouse apply " + folder + reach.typed()
+                + (plan.base == 0 ? "" : " --base " + plan.base));
         return String.join("\n", lines);
     }
 

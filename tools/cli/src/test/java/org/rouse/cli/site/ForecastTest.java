@@ -57,7 +57,7 @@ class ForecastTest {
         Forecast forecast = Forecast.of(
                 after,
                 SiteDifference.of(before, after, List.of()),
-                new Forecast.Before(before.rules(), Map.of(), Set.of(), Set.of()),
+                new Forecast.Before(before, Map.of(), Set.of(), Set.of()),
                 Instant.EPOCH,
                 bag -> ClockFace.at(LocalDateTime.of(1970, 1, 1, 0, 0)));
 
@@ -80,8 +80,7 @@ class ForecastTest {
         return Forecast.of(
                         after,
                         SiteDifference.of(before, after, List.of()),
-                        new Forecast.Before(
-                                before.rules(), preview.renames(), Set.of(), Set.copyOf(preview.otherPoints())),
+                        new Forecast.Before(before, preview.renames(), Set.of(), Set.copyOf(preview.otherPoints())),
                         Instant.EPOCH,
                         bag -> List.of(Fitness.OK.tuple("h/fan")))
                 .rules()
@@ -134,8 +133,8 @@ class ForecastTest {
 
     private static List<String> firing(Site after, List<String> disabled) {
         SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
-        Forecast.Before before = new Forecast.Before(
-                BEFORE.rules(), preview.renames(), preview.disabledRules(Map.of("h", disabled)), Set.of());
+        Forecast.Before before =
+                new Forecast.Before(BEFORE, preview.renames(), preview.disabledRules(Map.of("h", disabled)), Set.of());
         Map<String, List<Tuple>> bags = Map.of(
                 "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));

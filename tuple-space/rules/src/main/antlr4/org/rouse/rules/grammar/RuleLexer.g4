@@ -2,6 +2,9 @@
 // own. Every mode ends with its line and accepts every character: the lexer never fails, and the parser says why.
 lexer grammar RuleLexer;
 
+// Statements makes it of an "or" that stands in an expression.
+tokens { EITHER }
+
 RULE     : 'rule' -> mode(DECLARED);
 BAG      : 'bag' -> mode(DECLARED);
 NEVER    : 'never' -> mode(DECLARED);
@@ -32,7 +35,26 @@ IN       : 'in';
 HOLDS    : 'holds';
 UNDER    : 'under';
 TRUTH    : 'true' | 'false';
-FUNCTION : 'min' | 'max' | 'abs' | 'round';
+FUNCTION : 'min' | 'max' | 'abs' | 'round' | 'sqrt';
+LET      : 'let';
+AND      : 'and';
+NOT      : 'not';
+PI       : 'pi';
+ELAPSED  : 'elapsed';
+QUORUM   : 'quorum';
+DEFAULT  : 'default';
+EXCEPT   : 'except';
+PERCENT  : '%';
+HAS      : 'has' -> mode(TARGET);
+// In an expression Statements goes to TARGET instead.
+SETPOINT : 'setpoint' -> mode(DECLARED);
+SCHEDULE : 'schedule' -> mode(DECLARED);
+// These are one token each, so that their words stay free as names.
+TOTAL_OF : ('min' | 'max' | 'avg' | 'sum' | 'count') BLANK+ 'of' BLANK -> mode(TARGET);
+LABEL_OF : 'label' BLANK+ 'of' BLANK -> mode(TARGET);
+EVERY    : 'every' BLANK+ DURATION;
+WATCH    : 'watch' BLANK+ 'only';
+REACH    : ('only' | 'not') BLANK+ 'in' BLANK+ 'building' BLANK -> mode(TARGET);
 ANY      : '_';
 
 RELATION : '=' | '!=' | '<' | '<=' | '>' | '>=';
@@ -91,6 +113,8 @@ LOOPS_DEADLINE : 'deadline' -> type(DEADLINE), mode(DEFAULT_MODE);
 LOOPS_WHEN     : 'when' -> type(WHEN), mode(DEFAULT_MODE);
 LOOPS_AT_MOST  : AT_MOST -> type(AT_MOST), mode(DEFAULT_MODE);
 LOOPS_ACROSS   : ACROSS -> type(ACROSS), mode(DEFAULT_MODE);
+LOOPS_EVERY    : EVERY -> type(EVERY), mode(DEFAULT_MODE);
+LOOPS_WATCH    : WATCH -> type(WATCH), mode(DEFAULT_MODE);
 LOOPS_WHERE    : 'where' -> type(WHERE), mode(LABELS);
 LOOPS_NAME     : PATH -> type(NAME);
 LOOPS_SKIPPED  : (BLANK+ | REMARK) -> skip;
@@ -100,7 +124,10 @@ LOOPS_UNKNOWN  : . -> type(UNKNOWN), mode(DEFAULT_MODE);
 
 // 'where kind = "exhaust" and floor != 3'
 mode LABELS;
-AND             : 'and';
+LABELS_AND      : 'and' -> type(AND);
+// The path has a slash or a brace, so a label may still be "has".
+PRESENCE        : ('has' | 'lacks') BLANK+ PATH? [/{] PATH;
+LABELS_OPEN     : '(' -> type(OPEN), mode(DEFAULT_MODE);
 LABELS_HOLDS    : 'holds' -> type(HOLDS), mode(DEFAULT_MODE);
 LABELS_WHEN     : 'when' -> type(WHEN), mode(DEFAULT_MODE);
 LABELS_RELATION : ('=' | '!=') -> type(RELATION);

@@ -14,7 +14,12 @@ statement
     | DEADLINE duration                              # deadlineStatement
     | AT_MOST duration                               # restStatement
     | ACROSS                                         # acrossStatement
-    | WHEN (FOR duration)?                           # whenStatement
+    | REACH NAME                                     # reachStatement
+    | EVERY                                          # everyStatement
+    | WATCH                                          # watchStatement
+    | SETPOINT NAME loops? HOLDS (label | initial=number) IN low=number RANGE high=number unit=STRING  # setpointStatement
+    | SCHEDULE NAME loops? HOLDS STRING (EXCEPT STRING (COMMA STRING)*)?  # scheduleStatement
+    | WHEN (FOR (duration | label))?                 # whenStatement
     | DO                                             # doStatement
     | ELSE                                           # elseStatement
     | END                                            # endStatement
@@ -24,7 +29,7 @@ statement
 loops    : FOR loop (COMMA loop)*;
 loop     : kind=NAME? variable=NAME IN glob=NAME where?;
 where    : WHERE labelled (AND labelled)*;
-labelled : heading=(LABEL | STRING) RELATION text=(LABEL | STRING);
+labelled : heading=(LABEL | STRING) RELATION text=(LABEL | STRING) | PRESENCE;
 duration : DURATION;
 owner    : AS NAME;
 under    : UNDER HOLDS;
@@ -32,13 +37,14 @@ tuple    : OPEN literal (COMMA literal)* CLOSE;
 
 line
     : verb=(RD | GET | NONE | OR | DROP) bag=(NAME | ANY_OF | ALL_OF) pattern  # seekLine
-    | PUT NAME OPEN sum (COMMA sum)* CLOSE under?    # putLine
-    | SET NAME OPEN sum (COMMA sum)* CLOSE           # setLine
-    | HOLD NAME OPEN sum COMMA sum CLOSE (FOR duration owner? | owner (FOR duration)?)? under?  # holdLine
-    | RELEASE NAME OPEN sum CLOSE owner?             # releaseLine
-    | ALARM sum (COMMA sum)*                         # alarmLine
+    | PUT NAME OPEN value (COMMA value)* CLOSE under?    # putLine
+    | SET NAME OPEN value (COMMA value)* CLOSE           # setLine
+    | HOLD NAME OPEN value COMMA value CLOSE (FOR duration owner? | owner (FOR duration)?)? under?  # holdLine
+    | RELEASE NAME OPEN value CLOSE owner?             # releaseLine
+    | ALARM value (COMMA value)*                         # alarmLine
     | THEN                                           # thenLine
-    | IF sum RELATION sum                            # ifLine
+    | IF value                                       # ifLine
+    | LET VARIABLE RELATION value                    # letLine
     ;
 
 pattern : OPEN field (COMMA field)* CLOSE;
@@ -47,6 +53,8 @@ test    : RELATION literal | IN number RANGE number;
 literal : STRING | TRUTH | number;
 number  : MINUS? NUMBER;
 
+// Comparisons, "and" and "or" are one flat list, which costs a plain value least. ExpressionReader groups them.
+value   : IF value THEN value ELSE value | NOT* sum ((RELATION | AND | EITHER) NOT* sum)*;
 sum     : product (operators+=(PLUS | MINUS) product)*;
 product : factor (operators+=(TIMES | OVER) factor)*;
 factor
@@ -55,6 +63,13 @@ factor
     | NUMBER
     | VARIABLE
     | MINUS factor
-    | OPEN sum CLOSE
-    | FUNCTION OPEN sum (COMMA sum)* CLOSE
+    | OPEN value CLOSE
+    | FUNCTION OPEN value (COMMA value)* CLOSE
+    | ELAPSED
+    | PI OPEN value (COMMA tuning)* CLOSE
+    | (HAS | SETPOINT | SCHEDULE) NAME
+    | TOTAL_OF NAME where? pattern (QUORUM NUMBER PERCENT?)? (DEFAULT number)?
+    | label
     ;
+tuning  : word=(WORD | FUNCTION) (DURATION | value);
+label   : LABEL_OF NAME OPEN STRING CLOSE (DEFAULT literal)?;

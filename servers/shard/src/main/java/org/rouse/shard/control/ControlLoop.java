@@ -1,0 +1,253 @@
+package org.rouse.shard.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.LoopTurns;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * A rule with {@code every}. At each turn it is worked out on the logged bags. If that changes anything, one transaction, its <em>step</em>,
+ * commands the outputs that differ and replaces the loop's state. So an integral moves only with the outputs that follow from it.
+ */
+final class ControlLoop extends LoggedRule {
+    /** A longer gap than two periods and this was an outage or a rest, of which no time counts. */
+    private static final long LONGEST_FAILOVER_US = 30_000_000;
+
+    private static final long LONG_AGO_US = Long.MIN_VALUE / 2;
+
+    private final String bag;
+    private long turnedUs;
+    private long dueUs;
+
+    /** Whether its last turn had nothing to change. The next then counts as one period, however many were left out. */
+    private boolean wasIdle;
+
+    /** Of a loop that only watches: its integrals, and what it last said that it would do. */
+    private List<Tuple> imagined = List.of();
+
+    private String recordedDeeds = "";
+
+    /** What kept its last turn from a step. It is recorded once. */
+    private @Nullable String stalled;
+
+    ControlLoop(Tenure tenure, Home home, long id, Rule rule, String bag) {
+        super(tenure, home, id, rule);
+        this.bag = bag;
+        long nowUs = tenure.steadyUs();
+        // A restored step has the time of another clock.
+        turnedUs = tuples(bag).stream()
+                .filter(tuple -> tuple.size() > 1 && tuple.get(0).equals(Derivation.LoopState.STEP))
+                .map(step -> step.get(1) instanceof Value.Decimal seconds
+                        ? seconds.number().movePointRight(6).longValue()
+                        : LONG_AGO_US)
+                .filter(atUs -> atUs <= nowUs)
+                .findFirst()
+                .orElse(LONG_AGO_US);
+        dueUs = LoopTurns.nextUs(rule, turnedUs);
+    }
+
+    long dueUs() {
+        return dueUs;
+    }
+
+    /** The work is left to a task of its own, so that an error in it sets this rule aside and no other. */
+    void beginTurn() {
+        long nowUs = tenure.steadyUs();
+        dueUs = LoopTurns.nextUs(rule, nowUs);
+        if (!isBusy()) {
+            long mostUs = 2 * rule.period().toNanos() / 1000;
+            long gapUs = wasIdle ? mostUs / 2 : nowUs - turnedUs;
+            wasIdle = true;
+            turnedUs = nowUs;
+            Value elapsed = seconds(gapUs > mostUs + LONGEST_FAILOVER_US ? 0 : Math.min(gapUs, mostUs));
+            tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, () -> turn(elapsed)));
+        }
+    }
+
+    @Override
+    Collection<String> followed() {
+        return bagsOf(rule.when());
+    }
+
+    /** A step that waits for a device must not act after the loop has been switched off. */
+    @Override
+    void review() {
+        if (isBusy() && !stillWants()) {
+            cancel("its when ended before the decision");
+        }
+    }
+
+    @Override
+    public boolean stillWants() {
+        return mayAct() && solve(rule.when(), Map.of()) instanceof Matcher.Solution;
+    }
+
+    @Override
+    public boolean isOnReadings() {
+        return true;
+    }
+
+    private void turn(Value elapsed) {
+        if (isRetired() || !mayAct()) {
+            return;
+        }
+        List<Tuple> state = rule.watchOnly() ? imagined : tuples(bag);
+        List<Line> written = rule.lines();
+        Matcher.Result result = solve(written, LoopTurns.supplied(rule, state, elapsed));
+        if (!(result instanceof Matcher.Solution solution)) {
+            stall(written, result);
+            return;
+        }
+        stalled = null;
+        List<Tuple> integrals = LoopTurns.integrals(rule, solution.bindings());
+        if (rule.watchOnly()) {
+            imagine(integrals, deeds(written, solution.bindings()));
+        } else if (changesAnything(solution.effects())
+                || !integrals.equals(
+                        state.stream().filter(LoopTurns::isIntegral).toList())) {
+            List<Line> lines = new ArrayList<>();
+            solution.effects().forEach(effect -> addLine(effect, solution.effects(), lines));
+            state.forEach(tuple -> lines.add(seek(Line.Verb.GET, bag, tuple)));
+            List<Value> step = new ArrayList<>(List.of(Derivation.LoopState.STEP, seconds(turnedUs), elapsed));
+            Derivation.LoopState.inputsOf(rule)
+                    .forEach(name -> step.add(requireNonNull(solution.bindings().get(name))));
+            lines.add(put(bag, new Tuple(step)));
+            integrals.forEach(integral -> lines.add(put(bag, integral)));
+            wasIdle = false;
+            begin(rule.name(), lines, rule.priority(), rule.deadline());
+        }
+    }
+
+    private void imagine(List<Tuple> integrals, String deeds) {
+        wasIdle = imagined.equals(integrals);
+        imagined = integrals;
+        if (!deeds.equals(recordedDeeds)) {
+            recordedDeeds = deeds;
+            recordWatched(Controls.WOULD_HAVE_COMMITTED + deeds);
+        }
+    }
+
+    /** A {@code when} or an {@code if} that is not met only switches the loop off. */
+    private void stall(List<Line> written, Matcher.Result result) {
+        int index = result instanceof Matcher.Unmet unmet ? unmet.line() : ((Matcher.Fault) result).line();
+        String unmetBag = written.get(index).bag();
+        boolean isOff = result instanceof Matcher.Unmet && (index < rule.when().size() || unmetBag == null);
+        String why = isOff ? null : obstacle(written, result);
+        if (why != null && !why.equals(stalled)) {
+            if (rule.watchOnly()) {
+                recordWatched(Controls.WOULD_HAVE_WAITED + why);
+            } else {
+                failures.abort(rule, Reason.NOK, requireNonNullElse(unmetBag, bag), why);
+                if (result instanceof Matcher.Fault) {
+                    failures.alarm(RaisedAlarms.UNWORKABLE, rule, "this loop cannot be worked out: " + why);
+                }
+            }
+        }
+        stalled = why;
+    }
+
+    /** A device that is not healthy meets no line, not even a {@code none}. */
+    private Matcher.Result solve(List<Line> lines, Map<String, Value> supplied) {
+        Predicate<String> isUnheard = name -> tenure.plan().devices().containsKey(name) && !isTrusted(name);
+        List<Line> judged = lines.stream()
+                .takeWhile(line -> !line.is(Line.Verb.NONE) || !isUnheard.test(((Line.Seek) line).bag()))
+                .toList();
+        Matcher.Result result = Matcher.solve(
+                judged,
+                supplied,
+                (name, pattern) -> isUnheard.test(name)
+                        ? Collections.emptyIterator()
+                        : tenure.state().shelves().find(name, pattern));
+        return result instanceof Matcher.Solution && judged.size() < lines.size()
+                ? new Matcher.Unmet(judged.size())
+                : result;
+    }
+
+    private boolean changesAnything(List<Effect> effects) {
+        Map<List<Object>, Integer> gains = new HashMap<>();
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.Take take) {
+                gains.merge(List.of(take.bag(), take.entry().tuple()), -1, Integer::sum);
+            } else if (effect instanceof Effect.Put put && !isCommanded(put, effects)) {
+                gains.merge(List.of(put.bag(), put.entry().tuple()), 1, Integer::sum);
+            }
+        }
+        return gains.values().stream().anyMatch(gain -> gain != 0);
+    }
+
+    /** What it has read of the building's ordinary store bags is checked again by the step. */
+    private void addLine(Effect effect, List<Effect> all, List<Line> lines) {
+        String name = effect.bag();
+        boolean isChecked = tenure.plan().stores().contains(name)
+                && !Names.isBuiltIn(name)
+                && !tenure.plan().derivations().containsKey(name);
+        if (effect instanceof Effect.Put put && (!isCommanded(put, all) || (!put.underHolds() && isHeldAway(put)))) {
+            lines.add(put(name, put.entry().tuple()).underHolds(put.underHolds()));
+        } else if (effect instanceof Effect.Take take) {
+            lines.add(seek(Line.Verb.GET, name, take.entry().tuple()));
+        } else if (effect instanceof Effect.Read read && isChecked) {
+            lines.add(seek(Line.Verb.RD, name, read.entry().tuple()));
+        } else if (effect instanceof Effect.Absent absent && isChecked && absent.exact() && !absent.holdsAnyway()) {
+            lines.add(seek(Line.Verb.NONE, name, absent.pattern().conditions()));
+        }
+    }
+
+    /** Whether the actuator has that command already, or a later line replaces it. */
+    private boolean isCommanded(Effect.Put put, List<Effect> all) {
+        Tuple command = put.entry().tuple();
+        return tenure.plan().role(put.bag(), command) == PointSpec.Role.ACTUATOR
+                && !isMomentary(put)
+                && (tuples(put.bag()).contains(command)
+                        || all.subList(all.indexOf(put) + 1, all.size()).stream()
+                                .anyMatch(later -> later instanceof Effect.Put other
+                                        && other.bag().equals(put.bag())
+                                        && other.entry().tuple().get(0).equals(command.get(0))));
+    }
+
+    private boolean isMomentary(Effect.Put put) {
+        DeviceSpec device = requireNonNull(tenure.plan().devices().get(put.bag()));
+        return device.getPoints(Plan.pointIndex(device, put.entry().tuple().get(0)))
+                .getMomentary();
+    }
+
+    /** Such a line stays in the step, so that the hold stops all of it. */
+    private boolean isHeldAway(Effect.Put put) {
+        Tuple command = put.entry().tuple();
+        return tenure.state().device(put.bag()).holds().stream()
+                .filter(hold -> ActuatorHolds.endsUs(hold, tenure.steadyUs())
+                                > tenure.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US
+                        || !ActuatorHolds.isBrief(hold))
+                .map(hold -> Protos.tuple(hold.getOp().getEntry().getTuple()))
+                .anyMatch(held -> held.get(0).equals(command.get(0)) && !held.equals(command));
+    }
+
+    private static Value seconds(long us) {
+        return Value.of(BigDecimal.valueOf(us, 6));
+    }
+}

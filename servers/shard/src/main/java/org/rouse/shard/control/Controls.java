@@ -1,0 +1,122 @@
+package org.rouse.shard.control;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.Setting;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Tenure;
+
+/** A building's {@link Control}s, indexed by the bags that they follow. None has logged state but the tuples of its store bag. */
+public final class Controls {
+    /** How the record of a rule that only watches begins, where it would have fired. */
+    public static final String WOULD_HAVE_COMMITTED = "it would have committed: ";
+
+    static final String WOULD_HAVE_WAITED = "it would have been held up: ";
+
+    private final Tenure tenure;
+    private final Home home;
+    private final Map<String, List<Control>> following = new HashMap<>();
+
+    /** By all that they were made from, so that one outlasts an apply that leaves it as it was. */
+    private Map<List<Object>, Control> controls = new LinkedHashMap<>();
+
+    private final PriorityQueue<ControlLoop> loops = new PriorityQueue<>(Comparator.comparingLong(ControlLoop::dueUs));
+
+    public Controls(Tenure tenure, Home home) {
+        this.tenure = tenure;
+        this.home = home;
+    }
+
+    public void followPlan() {
+        Map<List<Object>, Control> former = controls;
+        controls = new LinkedHashMap<>();
+        BiConsumer<List<Object>, Supplier<Control>> keep =
+                (key, maker) -> controls.put(key, Objects.requireNonNullElseGet(former.remove(key), maker));
+        Map<String, String> loopBags = new HashMap<>();
+        Map<String, Priority> readers = priorities();
+        tenure.plan().derivations().forEach((bag, derivation) -> {
+            Priority priority = readers.getOrDefault(bag, Priority.NORMAL);
+            if (derivation instanceof Aggregate aggregate) {
+                keep.accept(List.of(bag, aggregate), () -> new AggregateBag(tenure, home, bag, priority, aggregate));
+            } else if (derivation instanceof Setting setting) {
+                keep.accept(
+                        List.of(bag, setting, priority), () -> new SettingBag(tenure, home, bag, priority, setting));
+            } else {
+                loopBags.put(((Derivation.LoopState) derivation).rule(), bag);
+            }
+        });
+        tenure.plan().rules().forEach((id, rule) -> {
+            if (!rule.firesOnMatches() && !tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
+                keep.accept(
+                        List.of(id),
+                        () -> rule.isLoop()
+                                ? new ControlLoop(tenure, home, id, rule, requireNonNull(loopBags.get(rule.name())))
+                                : new WatchingRule(tenure, home, id, rule));
+            }
+        });
+        former.values().forEach(Control::retire);
+        following.clear();
+        loops.clear();
+        for (Control control : controls.values()) {
+            control.followed().forEach(bag -> following
+                    .computeIfAbsent(bag, any -> new ArrayList<>(1))
+                    .add(control));
+            if (control instanceof ControlLoop loop) {
+                loops.add(loop);
+            }
+            control.reviewSoon();
+        }
+    }
+
+    /** Also for a device whose health has changed. */
+    public void bagChanged(String bag) {
+        if (!following.isEmpty()) {
+            following.getOrDefault(bag, List.of()).forEach(control -> control.changed(bag));
+        }
+    }
+
+    public void tick() {
+        while (!loops.isEmpty() && loops.element().dueUs() <= tenure.steadyUs()) {
+            ControlLoop loop = loops.remove();
+            loop.beginTurn();
+            loops.add(loop);
+        }
+        if (!loops.isEmpty()) {
+            tenure.ticker().within(loops.element().dueUs() - tenure.steadyUs());
+        }
+    }
+
+    /** For each derived bag, that of its most urgent reader. */
+    private Map<String, Priority> priorities() {
+        Map<String, Priority> priorities = new HashMap<>();
+        for (Rule rule : tenure.plan().derivations().isEmpty()
+                ? List.<Rule>of()
+                : tenure.plan().rules().values()) {
+            for (Line line : rule.lines()) {
+                if (line instanceof Line.Seek seek
+                        && tenure.plan().derivations().containsKey(seek.bag())) {
+                    priorities.merge(
+                            seek.bag(), rule.priority(), BinaryOperator.minBy(Comparator.<Priority>naturalOrder()));
+                }
+            }
+        }
+        return priorities;
+    }
+}

@@ -1,0 +1,68 @@
+package org.rouse.shard.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.home.HomeTransaction;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Tuple;
+
+/** Keeps a bag showing what follows from other bags. A change waits for the transactions that have read the old value, and the changes that come meanwhile go together. */
+abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBag {
+    private static final long PAUSE_AFTER_ABORT_US = 1_000_000;
+
+    final String bag;
+
+    private final Priority priority;
+
+    DerivedBag(Tenure tenure, Home home, String bag, Priority priority) {
+        super(tenure, home);
+        this.bag = bag;
+        this.priority = priority;
+    }
+
+    /** All that the bag should hold, given what it does. */
+    abstract List<Tuple> wanted(List<Tuple> shown);
+
+    @Override
+    final void review() {
+        if (isBusy() || tenure.isPaused() || tenure.quarantine().holds(culprit())) {
+            return;
+        }
+        List<Tuple> shown = tuples(bag);
+        List<Tuple> missing = new ArrayList<>(wanted(shown));
+        List<Line> lines = new ArrayList<>();
+        for (Tuple tuple : shown) {
+            if (!missing.remove(tuple)) {
+                lines.add(seek(Line.Verb.GET, bag, tuple));
+            }
+        }
+        missing.forEach(tuple -> lines.add(put(bag, tuple)));
+        if (!lines.isEmpty()) {
+            begin(Derivation.AUTHOR, lines, priority, Limits.DEADLINE);
+        }
+    }
+
+    @Override
+    public final Culprit.Input culprit() {
+        return Culprit.derived(bag);
+    }
+
+    @Override
+    public final void ended(HomeTransaction transaction, @Nullable Decision decision) {
+        super.ended(transaction, decision);
+        if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            reviewSoon();
+        } else {
+            tenure.agenda().after(PAUSE_AFTER_ABORT_US, this::reviewSoon);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package org.rouse.shard.control;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Line;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.FailureLog;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Value;
+
+/** A rule that is worked out on the logged bags, and asks no sensor. */
+abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRule {
+    private static final int MOST_SHOWN_CHARS = 2_000;
+
+    final Rule rule;
+    final FailureLog failures;
+
+    private final long id;
+
+    LoggedRule(Tenure tenure, Home home, long id, Rule rule) {
+        super(tenure, home);
+        this.id = id;
+        this.rule = rule;
+        failures = new FailureLog(tenure, home);
+    }
+
+    /** Why the lines have no solution. */
+    static String obstacle(List<Line> lines, Matcher.Result result) {
+        return result instanceof Matcher.Fault fault
+                ? fault.cause()
+                : "this line could not be met: "
+                        + RuleText.print(List.of(lines.get(((Matcher.Unmet) result).line())))
+                                .strip();
+    }
+
+    static List<String> bagsOf(List<Line> lines) {
+        return lines.stream()
+                .filter(Line.Seek.class::isInstance)
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    /** Ahead of any firing that the same change sets off. */
+    @Override
+    final void schedule(Runnable review) {
+        tenure.agenda().match(review);
+    }
+
+    final boolean mayAct() {
+        return tenure.halted() == null
+                && tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) == null
+                && bagsOf(rule.when()).stream()
+                        .noneMatch(bag -> tenure.state().shelves().bag(bag) == null
+                                || tenure.state().copies().isUnfinished(bag));
+    }
+
+    /** The lines that change something, with their values. */
+    static String deeds(List<Line> lines, Map<String, Value> values) {
+        return lines.stream()
+                .filter(Line.Put.class::isInstance)
+                .map(line -> ((Line.Put) line)
+                        .inStage(0)
+                        .withExpressions(expression -> new Expression.Literal(expression.evaluate(values))))
+                .map(line -> RuleText.print(List.of(line)).strip())
+                .collect(joining("; "));
+    }
+
+    final void recordWatched(String deeds) {
+        String shown = deeds.codePoints()
+                .limit(MOST_SHOWN_CHARS)
+                .mapToObj(Character::toString)
+                .collect(joining());
+        failures.abort(rule, Reason.WATCHING, "", shown + (shown.length() < deeds.length() ? "..." : ""));
+    }
+
+    @Override
+    public final Culprit culprit() {
+        return Culprit.rule(rule.name(), id);
+    }
+
+    @Override
+    public final OptionalInt cause() {
+        return OptionalInt.of(Long.hashCode(id));
+    }
+}

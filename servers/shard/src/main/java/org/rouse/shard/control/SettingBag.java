@@ -1,0 +1,45 @@
+package org.rouse.shard.control;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rouse.rules.ClockFace;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Setting;
+import org.rouse.rules.WeeklySchedule;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** Keeps the value of a setpoint or schedule in step with its orders and the clock. */
+final class SettingBag extends DerivedBag {
+    private final Setting setting;
+
+    SettingBag(Tenure tenure, Home home, String bag, Priority priority, Setting setting) {
+        super(tenure, home, bag, priority);
+        this.setting = setting;
+    }
+
+    @Override
+    Collection<String> followed() {
+        return setting instanceof WeeklySchedule ? List.of(bag, Names.CLOCK) : List.of(bag);
+    }
+
+    @Override
+    List<Tuple> wanted(List<Tuple> shown) {
+        Value value = setting.valueAt(shown, ClockFace.read(tuples(Names.CLOCK)));
+        // Of two orders that differ only in their last field, the newer stays if it is sound.
+        Map<List<Value>, Tuple> wanted = new LinkedHashMap<>();
+        shown.forEach(tuple -> wanted.merge(
+                tuple.fields().subList(0, tuple.size() - 1),
+                tuple,
+                (older, newer) -> setting.objectionTo(newer) == null ? newer : older));
+        if (value != null) {
+            wanted.put(List.of(), Tuple.of(value));
+        }
+        return List.copyOf(wanted.values());
+    }
+}

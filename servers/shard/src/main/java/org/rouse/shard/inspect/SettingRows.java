@@ -1,0 +1,61 @@
+package org.rouse.shard.inspect;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.SettingRow;
+import org.rouse.rules.ClockFace;
+import org.rouse.rules.Names;
+import org.rouse.rules.Setpoint;
+import org.rouse.rules.Setting;
+import org.rouse.rules.WeeklySchedule;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** Lists a building's setpoints and schedules. */
+final class SettingRows {
+    private SettingRows() {}
+
+    static Stream<SettingRow> page(Tenure tenure, Inspect request, WordFilter search) {
+        FirstRows<String> page = new FirstRows<>(Comparator.<String>naturalOrder(), request.getLimit());
+        tenure.plan().derivations().forEach((name, derivation) -> {
+            if (derivation instanceof Setting setting
+                    && search.fits(() -> name + " " + setting.kind())
+                    && name.compareTo(request.getAfter()) > 0) {
+                page.offer(name);
+            }
+        });
+        return page.rows().map(name -> row(tenure, name));
+    }
+
+    private static SettingRow row(Tenure tenure, String name) {
+        Function<String, List<Tuple>> tuples = bag ->
+                tenure.state().shelves().entries(bag).stream().map(Entry::tuple).toList();
+        Setting setting = (Setting) requireNonNull(tenure.plan().derivations().get(name));
+        List<Tuple> orders = tuples.apply(name);
+        SettingRow.Builder row = SettingRow.newBuilder().setName(name).setKind(setting.kind());
+        Value value = setting.valueAt(orders, ClockFace.read(tuples.apply(Names.CLOCK)));
+        if (value != null) {
+            row.setValue(Protos.data(value));
+        }
+        if (setting instanceof Setpoint setpoint) {
+            row.setDeclared(Protos.data(Value.of(setpoint.declared())))
+                    .setMin(Protos.data(Value.of(setpoint.min())))
+                    .setMax(Protos.data(Value.of(setpoint.max())))
+                    .setUnit(setpoint.unit());
+        } else if (setting instanceof WeeklySchedule schedule) {
+            row.setDeclared(Protos.data(Value.of(schedule.hours()))).setHours(schedule.hours(orders));
+            schedule.exceptions(orders).forEach(exception -> row.addExceptionsBuilder()
+                    .setDates(((Value.Text) exception.get(1)).text())
+                    .setHours(((Value.Text) exception.get(2)).text()));
+        }
+        return row.build();
+    }
+}

@@ -1,0 +1,52 @@
+package org.rouse.shard.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Setting;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Tuple;
+
+/** Lets others change a derived bag only by giving a setting a sound order, or by taking one back. */
+final class DerivedBagGuard {
+    private DerivedBagGuard() {}
+
+    /** A follow-up cannot be refused. What it puts wrongly is passed over, or put right. */
+    static @Nullable Progress objection(Tenure tenure, Branch branch, List<Effect> effects) {
+        if (tenure.plan().derivations().isEmpty() || branch.request.getFollowUp()) {
+            return null;
+        }
+        for (Effect effect : effects) {
+            Derivation derivation = tenure.plan().derivations().get(effect.bag());
+            if (derivation == null || !effect.eventual().writes()) {
+                continue;
+            }
+            Tuple tuple = DeviceLines.entry(effect).tuple();
+            boolean isOrder = derivation instanceof Setting && tuple.size() > 1;
+            if (isOrder ? effect instanceof Effect.Take : branch.request.getDerives()) {
+                continue;
+            }
+            String objection = derivation instanceof Setting setting
+                    ? setting.objectionTo(tuple)
+                    : "only its building changes this bag";
+            if (objection == null
+                    && requireNonNull(tenure.state().shelves().bag(effect.bag()))
+                                    .size()
+                            > Setting.MOST_ORDERS
+                    && effects.stream()
+                            .noneMatch(other ->
+                                    other instanceof Effect.Take && other.bag().equals(effect.bag()))) {
+                objection = "it has " + Setting.MOST_ORDERS + " changes and exceptions; remove some that have passed";
+            }
+            if (objection != null) {
+                return branch.failed(Reason.NOK, effect.bag(), objection);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,118 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.PlanCompiler;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.scenario.Fault;
+import org.rouse.site.Site;
+import org.rouse.site.SiteLoader;
+
+/** Loops, aggregates and settings through edits of the site, failovers and restores. */
+class SequenceEditsTest {
+    private static final String PLACE = "bag b1/purges";
+    private static final String RULES = """
+            setpoint b1/wanted holds 400 in 300..900 "ppm"
+            rule air; every 5s; do
+              let ?out = pi(avg of b1/co* ("ppm") - setpoint b1/wanted, gain 0.1, integral 10s, min 0, max 90)
+              put b1/lamp ("on", round(?out))
+            end
+            """;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void anIntegralAndAnOrderOutlastAFailoverAnEditAndTheLossOfEveryDisk() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(PLACE, RULES + PLACE));
+        shop.commit("set b1/wanted (\"value\", 350)");
+        shop.pass(30);
+        shop.sample("b1/co2", "ppm", 350);
+        shop.pass(15);
+        List<String> settled = shop.tuples("b1/lamp");
+        assertThat(settled).doesNotContain("(\"on\", 0)");
+
+        for (Runnable upset : List.<Runnable>of(
+                () -> shop.restartLeaderOf("b1"),
+                () -> shop.apply(shop.edited(PLACE, RULES.replace("0.1", "0.3").replace("400", "500") + PLACE)),
+                () -> {
+                    byte[] backup = shop.backUp();
+                    shop.loseCoordinators(Fault.Action.WIPE);
+                    shop.restore(backup);
+                    shop.resume();
+                })) {
+            upset.run();
+            shop.pass(60);
+            shop.commit("put b1/lamp (\"on\", 99)");
+            shop.pass(15);
+            assertThat(shop.tuples("b1/lamp")).isEqualTo(settled);
+            assertThat(shop.tuples("b1/wanted")).contains("(350)");
+        }
+    }
+
+    @Test
+    void aSetpointFollowsItsFileUntilSomebodySetsItAndThenOnlyItsRange() {
+        String points = "b1/co2,ppm,sensor,number,,400,\nb1/lamp,on,actuator,number,,0,\n";
+        EditedCampus site = new EditedCampus(points, RULES);
+
+        site.apply(points, "", Map.of());
+        site.apply(points, RULES, Map.of());
+        site.apply(points, RULES.replace("400", "500"), Map.of());
+        assertThat(site.tuples("b1/wanted")).containsExactly("(500)");
+        site.commit("set b1/wanted (\"value\", 800)");
+        for (String lines : List.of("set b1/wanted (\"value\", 901)", "set b1/wanted (700)", "get b1/wanted (_)")) {
+            assertThat(site.submit("b1", Urgency.SAFETY, lines).getDecision().getReason())
+                    .isEqualTo(Reason.NOK);
+        }
+        site.apply(points, RULES.replace("900", "600"), Map.of());
+        assertThat(site.tuples("b1/wanted")).contains("(600)");
+        assertThatThrownBy(() -> site.apply(points, "", Map.of())).hasMessageContaining("b1/wanted would lose 1 tuple");
+    }
+
+    @Test
+    void anAggregateFollowsARenameAndItsSafetyRuleIsDisarmedOnlyWithConsent() {
+        String points =
+                "b1/s-1,v,sensor,number,,1,\nb1/s-2,v,sensor,number,,2,\nb1/other,v,sensor,number,,4,\nb1/fan,v,actuator,number,,0,\n";
+        String rule =
+                "rule r; priority safety; when; let ?all = sum of b1/s-* (\"v\"); do; put b1/fan (\"v\", ?all); end";
+        EditedCampus site = new EditedCampus(points, rule);
+        assertThat(site.tuples("b1/fan")).containsExactly("(\"v\", 3)");
+
+        assertThatThrownBy(() -> site.apply(points, rule.replace("when", "watch only; when"), Map.of()))
+                .hasMessageContaining("--disarm r");
+        assertThatThrownBy(() -> site.apply(points, rule.replace("s-*", "s-1"), Map.of()))
+                .hasMessageContaining("no longer name b1/s-2");
+        site.apply(points.replace("other", "s-3"), rule, Map.of("b1/s-3", "b1/other"));
+        site.pass(10);
+        assertThat(site.tuples("b1/fan")).containsExactly("(\"v\", 7)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "schedule b1/hours holds \"off\"",
+                "rule r; when; rd b1/notes (1); do; let ?x = 1; put b1/fan (\"v\", ?x); end",
+                "rule r; when; rd b1/notes (?x); if (?x < 1); do; put b1/fan (\"v\", 1); end",
+                "rule r; watch only; when; rd b1/notes (1); do; put b1/fan (\"v\", 1); end"
+            })
+    void aSiteWithNewWordsIsKeptFromAClusterOfVersion3(String rules) {
+        Site site = SiteLoader.load(EditedCampus.files("b1/fan,v,actuator,number,,0,\n", rules, Map.of()));
+
+        assertThat(PlanCompiler.compile(site, 1, List.of(), List.of(), List.of())
+                        .changedPlans())
+                .anyMatch(plan -> !Release.CURRENT.isReadableAt(3, Packing.plan(plan)));
+    }
+}

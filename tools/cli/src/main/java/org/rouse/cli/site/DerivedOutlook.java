@@ -1,0 +1,73 @@
+package org.rouse.cli.site;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.Names;
+import org.rouse.rules.Setting;
+import org.rouse.rules.matching.AggregateTally;
+import org.rouse.site.Site;
+import org.rouse.site.StoreBag;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** Works out what the aggregates and settings that an apply adds or changes would hold. */
+final class DerivedOutlook {
+    private DerivedOutlook() {}
+
+    static Map<String, List<Tuple>> of(
+            @Nullable Site before, Site site, Instant when, Function<String, List<Tuple>> reader) {
+        Set<StoreBag> old = before == null
+                ? Set.of()
+                : before.bags().stream().filter(bag -> bag.derivation() != null).collect(Collectors.toSet());
+        List<StoreBag> changed = site.bags().stream()
+                .filter(bag -> (bag.derivation() instanceof Aggregate || bag.derivation() instanceof Setting)
+                        && !old.contains(bag))
+                .toList();
+        Map<String, List<Tuple>> now =
+                before == null ? Map.of() : Forecast.readAll(changed.stream().flatMap(DerivedOutlook::sources), reader);
+        Map<String, List<Tuple>> contents = new HashMap<>();
+        Set<Value> trusted = now.entrySet().stream()
+                .filter(bag -> Names.isHealth(bag.getKey()))
+                .flatMap(bag -> bag.getValue().stream())
+                .filter(tuple -> requireNonNullElse(Fitness.of(tuple.get(1)), Fitness.SILENT)
+                        .isTrusted())
+                .map(tuple -> tuple.get(0))
+                .collect(Collectors.toSet());
+        for (StoreBag bag : changed) {
+            if (bag.derivation() instanceof Aggregate aggregate) {
+                AggregateTally tally = new AggregateTally(aggregate);
+                for (String device : aggregate.devices()) {
+                    now.getOrDefault(device, List.of()).stream()
+                            .filter(tuple -> tuple.get(0).equals(Value.of(aggregate.point()))
+                                    && trusted.contains(Value.of(device)))
+                            .forEach(tuple -> tally.update(device, tuple.get(1)));
+                }
+                contents.put(bag.name(), tally.tuples());
+            } else if (bag.derivation() instanceof Setting setting) {
+                Value value = setting.valueAt(
+                        now.getOrDefault(bag.name(), List.of()), LocalDateTime.ofInstant(when, site.timeZone()));
+                contents.put(bag.name(), List.of(Tuple.of(requireNonNull(value))));
+            }
+        }
+        return contents;
+    }
+
+    private static Stream<String> sources(StoreBag bag) {
+        return bag.derivation() instanceof Aggregate aggregate
+                ? Stream.concat(Stream.of(Names.health(Names.building(bag.name()))), aggregate.devices().stream())
+                : Stream.of(bag.name());
+    }
+}

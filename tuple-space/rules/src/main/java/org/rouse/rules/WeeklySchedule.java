@@ -1,0 +1,82 @@
+package org.rouse.rules;
+
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * The hours of the week in which something is on, and the dates that have other hours. The order {@code ("hours", text)} replaces the
+ * week, and {@code ("except", dates, hours)} adds an exception. The newest exception that covers a date counts.
+ *
+ * @param exceptions those of the declaration, as orders
+ */
+public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Setting {
+    public static final Value HOURS = Value.of("hours");
+    public static final Value EXCEPT = Value.of("except");
+
+    @Override
+    public String kind() {
+        return "schedule";
+    }
+
+    @Override
+    public @Nullable String objectionTo(Tuple order) {
+        boolean isText = order.fields().stream().allMatch(Value.Text.class::isInstance);
+        try {
+            if (isText && order.size() == 2 && order.get(0).equals(HOURS)) {
+                ScheduleText.week(text(order, 1));
+            } else if (isText && order.size() == 3 && order.get(0).equals(EXCEPT)) {
+                ScheduleText.dates(text(order, 1));
+                ScheduleText.day(text(order, 2));
+            } else {
+                return "a schedule takes (\"hours\", \"mon-fri 06:30-18:30\") or (\"except\", \"2027-12-24\", \"off\")";
+            }
+            return null;
+        } catch (IllegalArgumentException wrong) {
+            return wrong.getMessage();
+        }
+    }
+
+    /** The week that is in force. */
+    public String hours(List<Tuple> tuples) {
+        return orders(tuples, HOURS).map(order -> text(order, 1)).reduce(hours, (older, newer) -> newer);
+    }
+
+    /** Those in force, oldest first. */
+    public List<Tuple> exceptions(List<Tuple> tuples) {
+        return Stream.concat(exceptions.stream(), orders(tuples, EXCEPT)).toList();
+    }
+
+    /** Hours that pass midnight belong to the day on which they begin. */
+    @Override
+    public @Nullable Value valueAt(List<Tuple> tuples, @Nullable LocalDateTime time) {
+        if (time == null) {
+            return null;
+        }
+        int minute = time.getHour() * 60 + time.getMinute();
+        return Value.of(minutesOf(time.toLocalDate(), tuples).get(minute)
+                || minutesOf(time.toLocalDate().minusDays(1), tuples).get(minute + ScheduleText.DAY_MINUTES));
+    }
+
+    private BitSet minutesOf(LocalDate date, List<Tuple> tuples) {
+        return exceptions(tuples).stream()
+                .filter(exception -> ScheduleText.dates(text(exception, 1)).test(date))
+                .reduce((older, newer) -> newer)
+                .map(exception -> ScheduleText.day(text(exception, 2)))
+                .orElseGet(() ->
+                        ScheduleText.week(hours(tuples)).get(date.getDayOfWeek().getValue() - 1));
+    }
+
+    private Stream<Tuple> orders(List<Tuple> tuples, Value word) {
+        return tuples.stream().filter(tuple -> tuple.get(0).equals(word) && objectionTo(tuple) == null);
+    }
+
+    private static String text(Tuple order, int field) {
+        return ((Value.Text) order.get(field)).text();
+    }
+}
