@@ -38,6 +38,9 @@ public interface Transport {
     /** From now on {@link #isSilent} and {@link #delays} need know only these coordinators. Measuring a link keeps it busy. */
     default void measureOnly(Set<String> nodes) {}
 
+    /** The node has said that it is busy, so for this long its silence is no reason to look for another way to it. */
+    default void bePatient(String node, long forUs) {}
+
     /** Measured only between coordinators. */
     default Delays delays(String node) {
         return Delays.NONE;

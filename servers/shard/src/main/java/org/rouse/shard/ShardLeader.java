@@ -240,11 +240,13 @@ final class ShardLeader {
     void fromGateway(String gateway, FromGateway message) {
         Runnable hearing =
                 () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message));
-        if (message.getItemsCount() == 0) {
-            tenure.agenda().runQuietly(hearing);
-        } else {
-            tenure.agenda().run(hearing);
-        }
+        cells.inTurn(message, () -> {
+            if (message.getItemsCount() == 0) {
+                tenure.agenda().runQuietly(hearing);
+            } else {
+                tenure.agenda().run(hearing);
+            }
+        });
     }
 
     private void hear(String gateway, FromGateway message) {

@@ -135,6 +135,11 @@ public final class Mesh implements Transport {
     }
 
     @Override
+    public void bePatient(String node, long forUs) {
+        link(node).bePatientUntil(loop.nowUs() + forUs);
+    }
+
+    @Override
     public void measureOnly(Set<String> nodes) {
         isMeasured = Set.copyOf(nodes)::contains;
     }

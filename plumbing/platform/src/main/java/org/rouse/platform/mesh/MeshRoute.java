@@ -30,6 +30,7 @@ final class MeshRoute {
     private long usedUs = NEVER;
     private long unansweredSinceUs = NOTHING_OWED;
     private long probedUs = NEVER;
+    private long patientUntilUs = NEVER;
     private int directProbesBack;
     private boolean directProbeOut;
     private long heardUs = NEVER;
@@ -134,9 +135,13 @@ final class MeshRoute {
         unansweredSinceUs = NOTHING_OWED;
     }
 
+    synchronized void bePatientUntil(long untilUs) {
+        patientUntilUs = untilUs;
+    }
+
     /** Whether a round of probes may go now, which always includes a direct one. */
     synchronized boolean beginProbes(long everyUs, long nowUs) {
-        if (nowUs - probedUs < everyUs) {
+        if (nowUs - probedUs < everyUs || nowUs < patientUntilUs) {
             return false;
         }
         probedUs = nowUs;

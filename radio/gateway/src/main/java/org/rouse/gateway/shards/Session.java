@@ -91,6 +91,9 @@ public final class Session {
     private static final int SILENCE_TO_PAUSE = 10;
     private static final long LONGEST_SEEKING_PAUSE_US = 350_000;
     private static final long GIVE_UP_AFTER_US = 3_000_000;
+    /** Such a leader answers only every other batch or so, and late. */
+    private static final int SLOW_BEATS_EXCUSED = 3;
+
     private static final int MAX_ITEMS_A_BATCH = 512;
     private static final long LONGEST_GATHERING_US = 1_000;
 
@@ -105,7 +108,6 @@ public final class Session {
     private final Gathering gathering = new Gathering();
     private final Turnstile turnstile;
     private LeaderClock leaderClock = new LeaderClock(0, 0);
-    private boolean hasNews;
     private boolean spendsCredits;
     private boolean flushing;
     private long flushingSinceUs;
@@ -119,6 +121,9 @@ public final class Session {
     private long batchesReceived;
     private long heardUs;
     private long sentUs;
+    /** How rarely a leader that is short of processor time wants heartbeats, or zero. */
+    private long slowBeatUs;
+
     private boolean serving;
     private boolean ended;
     private boolean resting;
@@ -141,9 +146,8 @@ public final class Session {
             }
 
             @Override
-            public void sendNews(boolean spends) {
-                hasNews = true;
-                spendsCredits |= spends;
+            public void spendCredits() {
+                spendsCredits = true;
                 flushSoon();
             }
         });
@@ -194,9 +198,16 @@ public final class Session {
      * the session is closed.
      */
     public void send(GatewayItem item) {
-        if (id != 0) {
-            turnstile.take(item);
+        if (id == 0) {
+            return;
         }
+        // The shard takes any word of a device for a sign that it has all of its samples so far.
+        if (item.hasSample()
+                && turnstile.needsCredits()
+                && outgoing.stream().anyMatch(earlier -> earlier.getDevice() == item.getDevice())) {
+            flushSoon();
+        }
+        turnstile.take(item);
     }
 
     private void gather(GatewayItem item) {
@@ -210,7 +221,7 @@ public final class Session {
         }
         outgoing.add(item);
         wake();
-        if (!gathering.canWait(item)) {
+        if (!gathering.canWait(item) && !turnstile.isIncidental(item)) {
             flushSoon();
         }
         if (outgoing.size() == MAX_ITEMS_A_BATCH) {
@@ -237,6 +248,7 @@ public final class Session {
             term = message.getTerm();
             leader = null;
             id = 0;
+            slowBeatUs = 0;
             wake();
         }
         switch (message.getKindCase()) {
@@ -304,6 +316,10 @@ public final class Session {
             batch.getItemsList().forEach(gathering::note);
             batch.getItemsList().forEach(this::noteFloor);
             turnstile.hear(batch);
+            slowBeatUs = Math.min(batch.getBeatMs() * 1_000L, GIVE_UP_AFTER_US);
+            if (slowBeatUs > 0) {
+                transport.bePatient(from, SLOW_BEATS_EXCUSED * slowBeatUs);
+            }
             List<ShardItem> items =
                     batch.getItemsList().stream().map(this::inOwnTime).toList();
             cell.received(this, items);
@@ -371,7 +387,7 @@ public final class Session {
         wake();
         tickAfter(TICK_US);
         long nowUs = loop.nowUs();
-        long silentUs = nowUs - Math.max(heardUs, wokeUs);
+        long silentUs = nowUs - Math.max(heardUs + SLOW_BEATS_EXCUSED * slowBeatUs, wokeUs);
         cell.tick();
         cell.hears(this, silentUs < GIVE_UP_AFTER_US);
         if (silentUs >= GIVE_UP_AFTER_US) {
@@ -383,9 +399,15 @@ public final class Session {
                     || nowUs - sentUs >= Math.min(silentUs / SILENCE_TO_PAUSE, LONGEST_SEEKING_PAUSE_US)) {
                 sendTo(members);
             }
-        } else if (hasRested || !outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
+        } else if (hasRested || turnstile.hasNews() || isBatchDue(nowUs)) {
             sendTo(List.of(leader));
         }
+    }
+
+    private boolean isBatchDue(long nowUs) {
+        return slowBeatUs > 0
+                ? nowUs - sentUs > slowBeatUs - TICK_US / 2
+                : !outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2;
     }
 
     private void fallSilent() {
@@ -397,7 +419,7 @@ public final class Session {
     }
 
     private void flush() {
-        if (!outgoing.isEmpty() || hasNews) {
+        if (!outgoing.isEmpty() || spendsCredits) {
             sendTo(leader == null ? members : List.of(leader));
         }
     }
@@ -424,7 +446,6 @@ public final class Session {
             message.setLeaderUs(leaderClock.atLeastUs(flushing ? flushingSinceUs : loop.nowUs()));
         }
         outgoing.clear();
-        hasNews = false;
         spendsCredits = false;
         sentUs = loop.nowUs();
         byte[] bytes = message.build().toByteArray();

@@ -27,8 +27,8 @@ import org.rouse.platform.Loop;
  * after all others. The device keeps each sample until it is logged, so nothing is lost with this gateway, and ages include the wait.
  */
 final class Turnstile {
-    /** An offer then goes on alone, so that the shard unlocks its device. Those that have waited half as long share its message. */
-    private static final long OFFER_WAITS_US = 1_000_000;
+    /** An offer is then too old to count. It goes on alone with the next batch, so that the shard unlocks its device. */
+    private static final long OFFER_WAITS_US = 900_000;
     /** A report then goes without a credit, so that each match is still tried well within 30 s. */
     private static final long LONGEST_WAIT_US = 20_000_000;
     /** The same for samples that were old when they came. A device tells of only a few at a time. */
@@ -44,6 +44,7 @@ final class Turnstile {
     private final Set<Integer> vital = new HashSet<>();
     private Set<Integer> yielding = Set.of();
     private Set<Integer> mergeable = Set.of();
+    private final RepeatFilter repeats = new RepeatFilter();
     private boolean needsCredits;
     private boolean takesSummaries;
     /** Whether the leader has been told that reports wait, and that some of them do not yield. */
@@ -61,7 +62,7 @@ final class Turnstile {
         void send(GatewayItem item);
 
         /** Sends a batch in this turn of the loop, even an empty one. */
-        void sendNews(boolean spendsCredits);
+        void spendCredits();
     }
 
     Turnstile(Loop loop, Shard shard) {
@@ -77,6 +78,7 @@ final class Turnstile {
         yielding = Set.copyOf(roster.getYieldingList());
         mergeable = Set.copyOf(roster.getMergeableList());
         waiting.clear();
+        repeats.clear();
         toldOfAny = false;
         toldOfUnyielding = false;
     }
@@ -92,16 +94,41 @@ final class Turnstile {
             passNext();
         }
         if (batch.getCredits() > 0) {
-            passOldOffers();
-            shard.sendNews(true);
+            shard.spendCredits();
         }
     }
 
-    /** Adds to a batch how many reports wait. */
+    /** Whether the leader is short of processor time. */
+    boolean needsCredits() {
+        return needsCredits;
+    }
+
+    /** Whether no transaction is likely to wait for the item, so that such a leader need not be sent a message for it alone. */
+    boolean isIncidental(GatewayItem item) {
+        return needsCredits
+                && switch (item.getKindCase()) {
+                    case PATH, RADIO_VERSION, SPENDING -> true;
+                    case OFFER -> item.getOffer().getKind() == Offer.Kind.READY && item.getOffer().hasAgeMs();
+                    case REACHABLE_MS -> item.getReachableMs() == 0 && !vital.contains(item.getDevice());
+                    default -> false;
+                };
+    }
+
+    /** Whether reports wait of which the leader does not know. */
+    boolean hasNews() {
+        return !waiting.isEmpty() && (!toldOfAny || (!toldOfUnyielding && !yielding.containsAll(waiting.keySet())));
+    }
+
+    /** Adds to a batch how many reports wait, and the offers that have waited in vain. */
     void describe(FromGateway.Builder message) {
         int yields = 0;
-        for (int device : waiting.keySet()) {
-            yields += yielding.contains(device) ? 1 : 0;
+        for (WaitingReport report : waiting.values()) {
+            yields += yielding.contains(report.device) ? 1 : 0;
+            GatewayItem offer =
+                    report.offerWaitedUs(loop.nowUs()) >= OFFER_WAITS_US ? report.takeOffer(loop.nowUs()) : null;
+            if (offer != null) {
+                message.addItems(offer);
+            }
         }
         toldOfAny = !waiting.isEmpty();
         toldOfUnyielding = waiting.size() > yields;
@@ -109,6 +136,9 @@ final class Turnstile {
     }
 
     void take(GatewayItem item) {
+        if (needsCredits && repeats.isRepeat(item, loop.nowUs())) {
+            return;
+        }
         WaitingReport report = waiting.isEmpty() ? null : waiting.get(item.getDevice());
         if (item.hasSample() && mayWait(item.getSample()) && needsCredits && !vital.contains(item.getDevice())) {
             keep(item);
@@ -147,9 +177,6 @@ final class Turnstile {
         long nowUs = loop.nowUs();
         waiting.computeIfAbsent(sample.getDevice(), device -> new WaitingReport(device, nowUs))
                 .keepSample(sample, nowUs);
-        if (!(yielding.contains(sample.getDevice()) ? toldOfAny : toldOfUnyielding)) {
-            shard.sendNews(false);
-        }
         lookLater();
     }
 
@@ -166,8 +193,6 @@ final class Turnstile {
         for (WaitingReport report : List.copyOf(waiting.values())) {
             if (nowUs - report.sinceUs >= LONGEST_WAIT_OF_OLD_US && report.oldestAgeUs(nowUs) >= LONGEST_WAIT_US) {
                 pass(report);
-            } else if (report.offerWaitedUs(nowUs) >= OFFER_WAITS_US) {
-                passOldOffers();
             }
         }
         if (gapUs > 0 && !waiting.isEmpty() && nowUs - passedUs >= gapUs) {
@@ -189,14 +214,6 @@ final class Turnstile {
         report.samples(loop.nowUs(), takesSummaries && mergeable.contains(report.device))
                 .forEach(shard::send);
         passOffer(report);
-    }
-
-    private void passOldOffers() {
-        for (WaitingReport report : waiting.values()) {
-            if (report.offerWaitedUs(loop.nowUs()) >= OFFER_WAITS_US / 2) {
-                passOffer(report);
-            }
-        }
     }
 
     private void passOffer(WaitingReport report) {

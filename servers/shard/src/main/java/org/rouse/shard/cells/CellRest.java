@@ -22,10 +22,14 @@ final class CellRest {
     private static final long BRISK_HEARTBEAT_US = 200_000;
     private static final long BRISK_FOR_US = 1_000_000;
 
+    /** While the leader is short of processor time. */
+    private static final int SLOW_BEAT_MS = 1_000;
+
     private final Tenure tenure;
     private long workedUs;
     private long wokeUs = Long.MIN_VALUE;
     private long allowedUs;
+    private long slowUntilUs = Long.MIN_VALUE;
     private boolean resting;
 
     CellRest(Tenure tenure) {
@@ -66,6 +70,22 @@ final class CellRest {
         return restMs;
     }
 
+    /** What a batch that is sent now asks for, if the leader is short of processor time. */
+    int slowBeatMs() {
+        slowUntilUs = Long.MAX_VALUE;
+        return SLOW_BEAT_MS;
+    }
+
+    /** A batch that is sent now asks for the usual heartbeats. */
+    void usualBeat() {
+        slowUntilUs = Math.min(slowUntilUs, tenure.steadyUs());
+    }
+
+    /** How long after the leader's last batch a heartbeat deserves another. */
+    long answerAfterUs() {
+        return slowUntilUs == Long.MAX_VALUE ? SLOW_BEAT_MS * 1_000L - BRISK_HEARTBEAT_US : BRISK_HEARTBEAT_US / 2;
+    }
+
     void end() {
         wokeUs = resting ? tenure.steadyUs() : wokeUs;
         resting = false;
@@ -74,7 +94,8 @@ final class CellRest {
     /** How long a gateway that was heard at that time had been silent by this one, less what its rest excuses. */
     long silentUs(long heardUs, long byUs) {
         long excusedUntilUs = resting ? heardUs + allowedUs : Math.min(wokeUs, heardUs + allowedUs);
-        return byUs - Math.max(heardUs, excusedUntilUs);
+        long slowBeatDueUs = Math.min(slowUntilUs, heardUs + SLOW_BEAT_MS * 1_000L);
+        return byUs - Math.max(heardUs, Math.max(excusedUntilUs, slowBeatDueUs));
     }
 
     /** By the messages that the leader has had time to read. */

@@ -39,7 +39,6 @@ final class CellSession {
     /** A closed connection hands a cell to its backup at once, and nothing tells of one. */
     private static final long CLOSING_SEEN_WITHIN_US = 100_000;
 
-    private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
 
     /** A gateway's copy of this leader's clock lags by less than the quickest round trip, and so does a stage's start there. */
@@ -65,6 +64,7 @@ final class CellSession {
     private final Link wire = new Link();
     private CellSpec spec;
     private Roster lanes = Roster.getDefaultInstance();
+    private Set<Integer> urgent = Set.of();
     private List<DeviceSpec> wired = List.of();
     private long heardUs;
     private boolean radioLost;
@@ -144,6 +144,7 @@ final class CellSession {
         Roster newLanes = allLanes.of(members);
         if (!newSpec.equals(spec) || !members.equals(devices()) || !newLanes.equals(lanes)) {
             lanes = newLanes;
+            urgent = Set.copyOf(lanes.getUrgentList());
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
@@ -152,6 +153,16 @@ final class CellSession {
             wired = members.stream().filter(Wiring::isWired).toList();
             reopen();
         }
+    }
+
+    /** Whether the batch tells of a device of a {@code safety} rule. */
+    boolean isUrgent(FromGateway message) {
+        for (GatewayItem item : message.getItemsList()) {
+            if (urgent.contains(item.getDevice())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Null between sessions. */
@@ -359,7 +370,7 @@ final class CellSession {
         }
         if (current == link.sending
                 && link.outbox.isEmpty()
-                && (rest.isResting() || nowUs - current.sentUs > HEARTBEAT_US)) {
+                && (rest.isResting() || nowUs - current.sentUs > rest.answerAfterUs())) {
             flush(link, current);
         }
     }
@@ -466,6 +477,7 @@ final class CellSession {
         boolean isCalm = to.canRest
                 && to == main.session
                 && to.received > 0
+                && !intake.isLimited()
                 && !wireIsApart
                 && !serving.isUneasy()
                 && monitor.strain() == 0
@@ -479,6 +491,11 @@ final class CellSession {
             batch.setCredits(link.credits)
                     .setReportGapMs(OLD_GATEWAYS_GAP_MS)
                     .setTakesSummaries(takesSummaries(tenure));
+        }
+        if (intake.isLimited() && to.canRest) {
+            batch.setBeatMs(rest.slowBeatMs());
+        } else {
+            rest.usualBeat();
         }
         tell(
                 to.gateway,

@@ -36,6 +36,7 @@ public final class Cells {
     private final Tenure tenure;
     private final Intake intake = new Intake(this::followIntake);
     private final TurnWatch turns;
+    private final UnreadBatches unread;
     private final Transport transport;
     private final RandomGenerator random;
     private final Witnesses witnesses = new Witnesses();
@@ -63,8 +64,10 @@ public final class Cells {
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;
+        unread = new UnreadBatches(tenure);
         turns = new TurnWatch(
                 tenure.loop(),
+                unread::afterAll,
                 () -> tenure.agenda().run(() -> intake.limit(tenure.steadyUs())),
                 tookUs -> tenure.agenda().run(() -> turned(tookUs)));
     }
@@ -152,6 +155,19 @@ public final class Cells {
                 }
             });
         }
+    }
+
+    /** Runs what reads a batch: at once, unless the leader is short of time and no {@code safety} rule waits for it. */
+    public void inTurn(FromGateway message, Runnable reader) {
+        if (intake.isLimited() || !unread.isEmpty()) {
+            CellSession cell = cells.get(message.getCell());
+            if (cell == null || !cell.isUrgent(message)) {
+                unread.add(message.getCell(), reader);
+                return;
+            }
+            unread.readAllOf(message.getCell());
+        }
+        reader.run();
     }
 
     public void receive(String gateway, FromGateway message, Listener listener) {

@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.rouse.platform.Loop;
 
@@ -15,14 +16,17 @@ final class TurnWatch {
     private static final int LONG_TURNS_IN_A_ROW = 4;
 
     private final Loop loop;
+    private final Executor afterUnread;
     private final Runnable fellBehind;
     private final LongConsumer turned;
     private Loop.Timer watchdog = () -> {};
     private boolean timing;
     private long endedUs = Long.MIN_VALUE / 2;
+    private long barksUs;
     private int longTurns;
 
-    TurnWatch(Loop loop, Runnable fellBehind, LongConsumer turned) {
+    TurnWatch(Loop loop, Executor afterUnread, Runnable fellBehind, LongConsumer turned) {
+        this.afterUnread = afterUnread;
         this.loop = loop;
         this.fellBehind = fellBehind;
         this.turned = turned;
@@ -33,14 +37,23 @@ final class TurnWatch {
         long beganUs = loop.nowUs();
         if (!timing && beganUs - endedUs >= LEAST_APART_US) {
             timing = true;
-            watchdog = loop.after(LONG_TURN_US, this::bark);
-            loop.after(NAP_US, () -> loop.execute(() -> end(beganUs)));
+            setWatchdog();
+            loop.after(NAP_US, () -> loop.execute(() -> afterUnread.execute(() -> end(beganUs))));
+        } else if (timing && beganUs >= barksUs) {
+            // A loop that is far behind looks even at its timers rarely.
+            bark();
         }
+    }
+
+    private void setWatchdog() {
+        watchdog.cancel();
+        barksUs = loop.nowUs() + LONG_TURN_US;
+        watchdog = loop.after(LONG_TURN_US, this::bark);
     }
 
     /** Timers go ahead of the queue. At eight times its capacity, a leader that waited for the turn to end would be seconds behind by then. */
     private void bark() {
-        watchdog = loop.after(LONG_TURN_US, this::bark);
+        setWatchdog();
         if (++longTurns >= LONG_TURNS_IN_A_ROW) {
             fellBehind.run();
         }

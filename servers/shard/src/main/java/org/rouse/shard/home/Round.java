@@ -250,8 +250,9 @@ final class Round {
         if (!script.far().puts().isEmpty()) {
             home.parcels.sendWhatIsDue();
         }
-        if (transaction.work.urgency() == Urgency.SAFETY
-                || (script.width() == 0 && !script.otherBuildings().isEmpty())) {
+        if (transaction.work.urgency() == Urgency.SAFETY) {
+            tenure.log().hurryForSafety();
+        } else if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
             tenure.log().hurry();
         }
     }

@@ -22,7 +22,7 @@ import org.rouse.shard.state.ShardState;
  */
 public final class Proposals {
     private static final long BEAT_US = 4_000;
-    private static final long ECONOMICAL_US = 5 * BEAT_US;
+    private static final long ECONOMICAL_US = 10 * BEAT_US;
     private static final long LAZY_US = 10 * BEAT_US;
     private static final long LONGEST_SILENCE_US = 1_000_000;
     private static final long LONGEST_REST_US = 90_000_000;
@@ -111,10 +111,17 @@ public final class Proposals {
         leastPeriodUs = does ? ECONOMICAL_US : 0;
     }
 
-    /** For a client, another shard or a {@code safety} rule, none of which waits for the beat unless the leader is short of time. */
+    /** For a client or another shard, which waits for the beat only if the leader is short of time. */
     public void hurry() {
         if (open.periodUs != NEVER) {
             proposeWithin(0);
+        }
+    }
+
+    /** For a {@code safety} rule, which never waits for the beat. */
+    public void hurryForSafety() {
+        if (open.periodUs != NEVER) {
+            proposeEvery(0);
         }
     }
 
@@ -241,7 +248,10 @@ public final class Proposals {
 
     /** Events that are already queued on the loop get into the same entry. The wall clock only lines the beats up. */
     private void proposeWithin(long wantedUs) {
-        long periodUs = Math.max(wantedUs, leastPeriodUs);
+        proposeEvery(Math.max(wantedUs, leastPeriodUs));
+    }
+
+    private void proposeEvery(long periodUs) {
         Batch batch = open;
         if (periodUs < batch.periodUs) {
             batch.periodUs = periodUs;
@@ -269,7 +279,7 @@ public final class Proposals {
                     .setSteadyUs(tenure.steadyUs())
                     .setWallUs(tenure.loop().wallUs());
             followClusterVersion();
-            proposer.propose(batch.entry.build(), batch.periodUs == 0);
+            proposer.propose(batch.entry.build(), batch.periodUs == 0 && leastPeriodUs == 0);
         }
     }
 }

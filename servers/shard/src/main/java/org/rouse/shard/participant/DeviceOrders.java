@@ -232,7 +232,7 @@ final class DeviceOrders {
             part.logged = true;
         });
         if (prepare.getPrepare().getEffort().getUrgency() == Effort.Lane.SAFETY) {
-            tenure.log().hurry();
+            tenure.log().hurryForSafety();
         }
     }
 

@@ -1,0 +1,64 @@
+package org.rouse.shard.cells;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.rouse.shard.leading.Tenure;
+
+/**
+ * The gateways' batches that a leader which is short of processor time has yet to read. They wait here and not in the loop's queue, so that the
+ * log's messages and a {@code safety} rule's pass them however many they are. One cell's batches keep their order.
+ */
+final class UnreadBatches {
+    private static final int READ_A_TURN = 4;
+    /** Beyond this they are read as they come, so that the transport's own bound holds again. */
+    private static final int MOST = 10_000;
+
+    private final Tenure tenure;
+    private final ArrayDeque<Unread> queue = new ArrayDeque<>();
+    private boolean reading;
+
+    private record Unread(String cell, long sinceUs, Runnable reader) {}
+
+    UnreadBatches(Tenure tenure) {
+        this.tenure = tenure;
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    void add(String cell, Runnable reader) {
+        queue.add(new Unread(cell, tenure.steadyUs(), reader));
+        read(queue.size() - MOST);
+    }
+
+    /** Runs the task once all that waits now has been read. */
+    void afterAll(Runnable task) {
+        if (queue.isEmpty()) {
+            task.run();
+        } else {
+            add("", task);
+        }
+    }
+
+    void readAllOf(String cell) {
+        List<Unread> found = new ArrayList<>();
+        queue.removeIf(unread -> unread.cell.equals(cell) && found.add(unread));
+        found.forEach(unread -> unread.reader.run());
+    }
+
+    private void read(int count) {
+        for (int left = count; left > 0 && !queue.isEmpty(); left--) {
+            queue.remove().reader.run();
+        }
+        tenure.lateness().unreadSince(queue.isEmpty() ? Long.MAX_VALUE : queue.element().sinceUs);
+        if (!reading && !queue.isEmpty()) {
+            reading = true;
+            tenure.loop().execute(() -> {
+                reading = false;
+                read(READ_A_TURN);
+            });
+        }
+    }
+}
