@@ -4,9 +4,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.GatewayItem;
-import org.rouse.messages.Offer;
-import org.rouse.messages.Vote;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.Vote;
 
 /**
  * Keeps devices' repeats from a leader that is behind. A device repeats a sample or a lock until it is answered, so the later the leader is, the more

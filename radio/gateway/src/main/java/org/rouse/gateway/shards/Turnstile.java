@@ -1,5 +1,6 @@
 package org.rouse.gateway.shards;
 
+import org.rouse.messages.proto.Offer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -124,11 +125,7 @@ final class Turnstile {
         int yields = 0;
         for (WaitingReport report : waiting.values()) {
             yields += yielding.contains(report.device) ? 1 : 0;
-            GatewayItem offer =
-                    report.offerWaitedUs(loop.nowUs()) >= OFFER_WAITS_US ? report.takeOffer(loop.nowUs()) : null;
-            if (offer != null) {
-                message.addItems(offer);
-            }
+            message.addAllItems(report.takeOffers(OFFER_WAITS_US, loop.nowUs()));
         }
         toldOfAny = !waiting.isEmpty();
         toldOfUnyielding = waiting.size() > yields;
@@ -213,13 +210,6 @@ final class Turnstile {
         waiting.remove(report.device);
         report.samples(loop.nowUs(), takesSummaries && mergeable.contains(report.device))
                 .forEach(shard::send);
-        passOffer(report);
-    }
-
-    private void passOffer(WaitingReport report) {
-        GatewayItem offer = report.takeOffer(loop.nowUs());
-        if (offer != null) {
-            shard.send(offer);
-        }
+        report.takeOffers(0, loop.nowUs()).forEach(shard::send);
     }
 }

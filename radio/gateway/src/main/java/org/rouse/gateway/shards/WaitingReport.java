@@ -3,7 +3,6 @@ package org.rouse.gateway.shards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
@@ -19,8 +18,9 @@ final class WaitingReport {
     /** A device has only so many that are not logged. */
     private final TreeMap<Long, Heard> samples = new TreeMap<>();
 
-    private @Nullable Heard offer;
-    private long offeredUs;
+    /** By number. Each event has its own. */
+    private final TreeMap<Long, Heard> offers = new TreeMap<>();
+
     private long newestUs;
 
     private record Heard(GatewayItem item, long atUs) {
@@ -52,12 +52,14 @@ final class WaitingReport {
         Offer heard = item.getOffer();
         boolean mayWait = heard.getNumber() > 0
                 && heard.getKind() == Offer.Kind.WITH_REPORT
-                && (offer == null
-                        ? heard.hasAgeMs() || samples.containsKey(heard.getSample())
-                        : offer.item.getOffer().getNumber() == heard.getNumber());
+                && (heard.hasAgeMs()
+                        || samples.containsKey(heard.getSample())
+                        || offers.containsKey(heard.getNumber()));
         if (mayWait) {
-            offeredUs = offer == null ? nowUs : offeredUs;
-            offer = new Heard(item, nowUs);
+            Heard first = offers.get(heard.getNumber());
+            if (first == null || !heard.hasAgeMs()) {
+                offers.put(heard.getNumber(), new Heard(item, first == null ? nowUs : first.atUs));
+            }
         }
         return mayWait;
     }
@@ -72,22 +74,17 @@ final class WaitingReport {
         return oldest.item.getSample().getAgeMs() * 1_000 + nowUs - oldest.atUs;
     }
 
-    /** Zero if it has no offer. */
-    long offerWaitedUs(long nowUs) {
-        return offer == null ? 0 : nowUs - offeredUs;
-    }
-
     /** Drops what the log has, and tells whether that was all. */
     boolean isLoggedBy(long number) {
         samples.headMap(number, true).clear();
         return samples.isEmpty();
     }
 
-    @Nullable
-    GatewayItem takeOffer(long nowUs) {
-        Heard taken = offer;
-        offer = null;
-        return taken == null ? null : taken.aged(nowUs);
+    /** Those that have waited at least this long. */
+    List<GatewayItem> takeOffers(long waitedUs, long nowUs) {
+        List<GatewayItem> taken = new ArrayList<>(0);
+        offers.values().removeIf(offer -> nowUs - offer.atUs >= waitedUs && taken.add(offer.aged(nowUs)));
+        return taken;
     }
 
     /** In order. With {@code merges}, each run of one sensor's readings is only its newest, with a summary of the rest. */

@@ -26,6 +26,9 @@ final class LeadingFitness {
     /** A follower has less to do, so on a machine that is just as starved its tasks still wait a few times less. */
     private static final int TIMES_PROMPTER = 12;
 
+    /** By then a leader that has too much to do has cut its own queue, and what is left of its wait can be compared. */
+    private static final long QUEUE_IS_CUT_US = 3_000_000;
+
     private static final long FAR_FOR_US = 1_500_000;
 
     /** A starved node may keep up as a follower and not as a leader, so it rests, for twice as long after each relapse. */
@@ -62,6 +65,7 @@ final class LeadingFitness {
     private long measuredMachineUs;
     private long ownWorkUs = Long.MIN_VALUE / 2;
     private long starvedUs = Long.MIN_VALUE / 2;
+    private long fedUs;
     private long restUs = FIRST_REST_US;
     private long restEndsUs = Long.MIN_VALUE / 2;
 
@@ -171,11 +175,14 @@ final class LeadingFitness {
 
     /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
     private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
+        fedUs = starved ? fedUs : nowUs;
+        long waitUs = Math.min(starvedWaitUs(), nowUs - fedUs < QUEUE_IS_CUT_US ? LoopWatch.STARVED_US : Long.MAX_VALUE);
         long fit = others.stream()
-                .filter(beat -> !beat.getLagging() && beat.getMeanWaitMs() * 1_000L * TIMES_PROMPTER <= starvedWaitUs())
+                .filter(beat -> !beat.getLagging() && beat.getMeanWaitMs() * 1_000L * TIMES_PROMPTER <= waitUs)
                 .filter(beat -> !handovers.isNoBetter(beat, nowUs))
                 .count();
-        if (starved && fit > 0 && 2 * fit >= others.size()) {
+        // When a shortage of all ends, those that have the least to catch up on seem fit first.
+        if (starved && !areAllStarved(nowUs) && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs) {
                 handovers.beginsRest(nowUs);
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;

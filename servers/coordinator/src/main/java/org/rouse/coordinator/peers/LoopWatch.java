@@ -22,7 +22,7 @@ final class LoopWatch {
     private static final long SHORT_FOR_US = 5_000_000;
 
     /** This much soon makes firings late. */
-    private static final long STARVED_US = 25_000;
+    static final long STARVED_US = 25_000;
 
     private static final long LAGGING_US = SHORT_US / 2;
     private static final double FULL_SHARE = 0.6;

@@ -18,8 +18,8 @@ import java.util.function.IntSupplier;
  * <p>Credits return as rounds end, so a leader that slows down takes on less at once. The window itself follows how long a turn of the loop takes.
  */
 public final class Intake {
-    /** A {@code safety} firing passes through the loop about six times. */
-    static final long WANTED_TURN_US = 25_000;
+    /** Well above what a process waits for a shared core, which no smaller window would shorten. */
+    static final long WANTED_TURN_US = 50_000;
 
     private static final double LEAST_WINDOW = 2;
     private static final double GROWS_E_FOLD_IN_US = 300_000;
@@ -74,6 +74,11 @@ public final class Intake {
     /** Whether one more round may begin beside so many. */
     public boolean hasRoomBeside(int rounds) {
         return rounds < window;
+    }
+
+    /** Whether one more that has waited at the leader may begin beside so many of its kind. Reports that wait at gateways get half of the window. */
+    public boolean hasRoomForBacklog(int rounds) {
+        return asking.isEmpty() || rounds < window / 2;
     }
 
     /** The loop has fallen behind, or the last leader's had. */

@@ -73,6 +73,7 @@ public final class ChannelTurns {
     private final TreeSet<Turn> newestFirst = new TreeSet<>(NEWEST_FIRST);
 
     private int ticks;
+    private int calledRounds;
 
     private static final class Channel {
         final String cell;
@@ -98,6 +99,7 @@ public final class ChannelTurns {
         final String device;
         final long costUs;
         long sinceUs;
+        boolean wasCalled;
 
         Turn(HomeTransaction transaction, Channel channel, String device, long costUs) {
             this.transaction = transaction;
@@ -129,7 +131,7 @@ public final class ChannelTurns {
             if (turn == null) {
                 return null;
             }
-            boolean isFree = turn.channel.waiting.isEmpty() && hasRoom(turn.channel) && leaderHasRoom();
+            boolean isFree = isFirst(turn) && hasRoom(turn.channel) && leaderHasRoom();
             turns.put(transaction, turn);
             if (neverWaits(transaction.work) || isFree) {
                 begin(turn);
@@ -152,6 +154,7 @@ public final class ChannelTurns {
         Turn turn = turns.remove(transaction);
         if (turn != null && turn.channel.underWay.remove(turn)) {
             turn.channel.loadUs -= turn.costUs;
+            calledRounds -= turn.wasCalled ? 1 : 0;
             callNext(List.of(turn.channel));
             cells.grantCredits();
         } else if (turn != null) {
@@ -218,7 +221,7 @@ public final class ChannelTurns {
     private void callNext(Collection<Channel> freed) {
         if (cells.intake().isLimited()) {
             for (Turn next = newestFirst.isEmpty() ? null : newestFirst.first();
-                    next != null && leaderHasRoom();
+                    next != null && leaderHasRoom() && cells.intake().hasRoomForBacklog(calledRounds);
                     next = newestFirst.higher(next)) {
                 if (hasRoom(next.channel)) {
                     call(next);
@@ -236,7 +239,14 @@ public final class ChannelTurns {
         }
     }
 
+    private boolean isFirst(Turn newest) {
+        TreeSet<Turn> waiting = newest.channel.waiting;
+        return waiting.isEmpty() || (cells.intake().isLimited() && BY_PRIORITY.compare(newest, waiting.first()) <= 0);
+    }
+
     private void call(Turn next) {
+        next.wasCalled = true;
+        calledRounds++;
         next.channel.waiting.remove(next);
         newestFirst.remove(next);
         begin(next);

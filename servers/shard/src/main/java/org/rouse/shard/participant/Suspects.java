@@ -42,7 +42,7 @@ final class Suspects {
         all.add(new Load("the log is slow", () -> logUs() >= SLOW_LOG_US, any -> false));
         all.add(new Load(
                 "the shard of " + tenure.building() + " is short of processor time",
-                () -> tenure.lateness().worstUs() - 2 * logUs() >= LATE_US,
+                () -> cells.intake().isLimited() || tenure.lateness().worstUs() - 2 * logUs() >= LATE_US,
                 Suspects::canWaitForRoom));
         branch.claims.values().stream()
                 .map(claim -> claim.device)
