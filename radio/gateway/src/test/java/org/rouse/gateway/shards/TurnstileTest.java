@@ -24,7 +24,6 @@ class TurnstileTest {
 
     private final VirtualClock clock = new VirtualClock(0);
     private final List<GatewayItem> passed = new ArrayList<>();
-    private int news;
     private final Turnstile turnstile = new Turnstile(clock, new Turnstile.Shard() {
         @Override
         public void send(GatewayItem item) {
@@ -32,9 +31,7 @@ class TurnstileTest {
         }
 
         @Override
-        public void sendNews(boolean spendsCredits) {
-            news++;
-        }
+        public void spendCredits() {}
     });
 
     /** The leader has no credit to give. */
@@ -70,7 +67,8 @@ class TurnstileTest {
         sample(1, 1);
         offer(1, Offer.newBuilder().setSample(1).setAgeMs(10));
         clock.advance(1_100_000);
-        assertThat(passed).singleElement().matches(GatewayItem::hasOffer);
+        assertThat(nextBatch().getItemsList()).singleElement().matches(GatewayItem::hasOffer);
+        assertThat(passed).isEmpty();
 
         clock.advance(19_000_000);
         assertThat(passed).filteredOn(GatewayItem::hasSample).hasSize(1);
@@ -89,12 +87,35 @@ class TurnstileTest {
     @Test
     void theLeaderIsToldOnceThatReportsWait() {
         sample(1, 1);
-        FromGateway.Builder message = FromGateway.newBuilder();
-        turnstile.describe(message);
-        sample(2, 1);
+        assertThat(turnstile.hasNews()).isTrue();
+        assertThat(nextBatch().getReportsWaiting()).isEqualTo(1);
 
-        assertThat(news).isEqualTo(1);
-        assertThat(message.getReportsWaiting()).isEqualTo(1);
+        sample(2, 1);
+        assertThat(turnstile.hasNews()).isFalse();
+    }
+
+    @Test
+    void aDevicesRepeatsReachALeaderThatIsBehindOnlyRarelyButALapseDoesAtOnce() {
+        for (int repeat = 0; repeat < 40; repeat++) {
+            offer(1, Offer.newBuilder().setKind(Offer.Kind.READY).setAgeMs(100L * repeat));
+            clock.advance(100_000);
+        }
+        assertThat(passed).hasSize(2);
+
+        offer(1, Offer.newBuilder().setKind(Offer.Kind.READY));
+        assertThat(passed).hasSize(3);
+    }
+
+    @Test
+    void aSecondEventsOfferWaitsBesideTheFirst() {
+        for (int event = 1; event <= 2; event++) {
+            sample(1, event);
+            offer(1, Offer.newBuilder().setNumber(event).setSample(event).setAgeMs(10));
+        }
+        assertThat(passed).isEmpty();
+
+        grant(1);
+        assertThat(passed).extracting(GatewayItem::hasSample).containsExactly(true, true, false, false);
     }
 
     @Test
@@ -188,6 +209,12 @@ class TurnstileTest {
         assertThat(passed).hasSize(2);
     }
 
+    private FromGateway.Builder nextBatch() {
+        FromGateway.Builder message = FromGateway.newBuilder();
+        turnstile.describe(message);
+        return message;
+    }
+
     private void grant(int credits) {
         turnstile.hear(ShardBatch.newBuilder()
                 .setCredits(credits)
@@ -212,7 +239,7 @@ class TurnstileTest {
     private void offer(int device, Offer.Builder offer) {
         turnstile.take(GatewayItem.newBuilder()
                 .setDevice(device)
-                .setOffer(offer.setNumber(1))
+                .setOffer(offer.setNumber(Math.max(1, offer.getNumber())))
                 .build());
     }
 }
