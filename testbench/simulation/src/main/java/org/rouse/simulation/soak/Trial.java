@@ -53,7 +53,9 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
                 new Scenario(files, site, settings, premises.links(), stimuli, requests),
                 dice.chance(0.2) ? Protocol.TEXTBOOK : Protocol.WAKE_AWARE,
                 dice.pick(SIZES),
-                ((Consumer<SimulatedCampus>) mischief::begin).andThen(upkeep::begin));
+                ((Consumer<SimulatedCampus>) mischief::begin)
+                        .andThen(upkeep::begin)
+                        .andThen(new Starvation(seed, premises, victims, spanMs)::begin));
     }
 
     /** Only once, as the mischief draws while it goes. */
