@@ -31,6 +31,9 @@ record JavaCommand(int cores, int devices) {
     private static final List<String> LESS_INLINING =
             List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
 
+    // Overload and failures take branches that never ran. The compiler would have left those out, and throw its code away just then.
+    private static final List<String> NO_GUESSING = List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
     static boolean isLarge(int devices) {
         return devices >= LARGE_SITE_DEVICES;
     }
@@ -58,6 +61,7 @@ record JavaCommand(int cores, int devices) {
             command.addAll(
                     List.of("-XX:+AlwaysPreTouch", "-Xms" + heapMib(job) + "m", "-Xmx" + 3 * heapMib(job) + "m"));
             command.addAll(LESS_INLINING);
+            command.addAll(job.hasCoordinator() ? NO_GUESSING : List.of());
             command.addAll(job.hasCoordinator() ? COORDINATORS_COLLECTOR : cellsCollector(job));
             if (System.getProperty("os.name").equals("Linux")) {
                 command.add("-XX:+UseTransparentHugePages");
