@@ -1,8 +1,10 @@
 package org.rouse.gateway.shards;
 
-import org.rouse.messages.proto.Offer;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardBatch;
@@ -41,6 +44,9 @@ final class Turnstile {
     private final Shard shard;
     /** By device, the oldest first. */
     private final Map<Integer, WaitingReport> waiting = new LinkedHashMap<>();
+
+    /** When the reports began to wait that the last session left, so that changes of leader do not keep one for ever. */
+    private final Map<Integer, Long> keptSinceUs = new HashMap<>();
 
     private final Set<Integer> vital = new HashSet<>();
     private Set<Integer> yielding = Set.of();
@@ -78,6 +84,8 @@ final class Turnstile {
         vital.addAll(roster.getVitalList());
         yielding = Set.copyOf(roster.getYieldingList());
         mergeable = Set.copyOf(roster.getMergeableList());
+        keptSinceUs.clear();
+        waiting.forEach((device, report) -> keptSinceUs.put(device, report.sinceUs));
         waiting.clear();
         repeats.clear();
         toldOfAny = false;
@@ -109,7 +117,9 @@ final class Turnstile {
         return needsCredits
                 && switch (item.getKindCase()) {
                     case PATH, RADIO_VERSION, SPENDING -> true;
-                    case OFFER -> item.getOffer().getKind() == Offer.Kind.READY && item.getOffer().hasAgeMs();
+                    case OFFER ->
+                        item.getOffer().getKind() == Offer.Kind.READY
+                                && item.getOffer().hasAgeMs();
                     case REACHABLE_MS -> item.getReachableMs() == 0 && !vital.contains(item.getDevice());
                     default -> false;
                 };
@@ -172,7 +182,9 @@ final class Turnstile {
 
     private void keep(GatewayItem sample) {
         long nowUs = loop.nowUs();
-        waiting.computeIfAbsent(sample.getDevice(), device -> new WaitingReport(device, nowUs))
+        waiting.computeIfAbsent(
+                        sample.getDevice(),
+                        device -> new WaitingReport(device, requireNonNullElse(keptSinceUs.remove(device), nowUs)))
                 .keepSample(sample, nowUs);
         lookLater();
     }

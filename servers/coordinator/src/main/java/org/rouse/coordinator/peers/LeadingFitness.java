@@ -66,6 +66,7 @@ final class LeadingFitness {
     private long ownWorkUs = Long.MIN_VALUE / 2;
     private long starvedUs = Long.MIN_VALUE / 2;
     private long fedUs;
+    private long unfitUs = Long.MIN_VALUE / 2;
     private long restUs = FIRST_REST_US;
     private long restEndsUs = Long.MIN_VALUE / 2;
 
@@ -116,7 +117,7 @@ final class LeadingFitness {
         boolean far = isFar(tripUs, processor, others, nowUs);
         boolean starved = !hadOwnWork(nowUs) && processor == Processor.STARVED && nowUs >= warmFromUs;
         handovers.note(own.getLeadsCount(), starved ? starvedWaitUs() : 0, nowUs);
-        boolean resting = isResting(starved, others.values(), nowUs);
+        boolean resting = isResting(starved, own.getLeadsCount() > 0, others.values(), nowUs);
         own.setRoundTripUs(tripUs)
                 .setLagging(processor != Processor.PROMPT)
                 .setSlow(far || resting)
@@ -174,16 +175,17 @@ final class LeadingFitness {
     }
 
     /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
-    private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
+    private boolean isResting(boolean starved, boolean leads, Collection<Heartbeat> others, long nowUs) {
         fedUs = starved ? fedUs : nowUs;
-        long waitUs = Math.min(starvedWaitUs(), nowUs - fedUs < QUEUE_IS_CUT_US ? LoopWatch.STARVED_US : Long.MAX_VALUE);
+        long waitUs =
+                Math.min(starvedWaitUs(), nowUs - fedUs < QUEUE_IS_CUT_US ? LoopWatch.STARVED_US : Long.MAX_VALUE);
         long fit = others.stream()
                 .filter(beat -> !beat.getLagging() && beat.getMeanWaitMs() * 1_000L * TIMES_PROMPTER <= waitUs)
                 .filter(beat -> !handovers.isNoBetter(beat, nowUs))
                 .count();
         // When a shortage of all ends, those that have the least to catch up on seem fit first.
         if (starved && !areAllStarved(nowUs) && fit > 0 && 2 * fit >= others.size()) {
-            if (nowUs >= restEndsUs) {
+            if (nowUs >= restEndsUs && leads) {
                 handovers.beginsRest(nowUs);
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;
                 LOG.warn(
@@ -191,13 +193,15 @@ final class LeadingFitness {
                         transport.self(),
                         restUs / 1_000_000);
             }
-            restEndsUs = nowUs + restUs;
+            restEndsUs = leads || nowUs < restEndsUs ? nowUs + restUs : restEndsUs;
+            unfitUs = nowUs;
         }
         starvedUs = starved ? nowUs : starvedUs;
         long slow = 1 + others.stream().filter(Heartbeat::getSlow).count();
         if (2 * slow > others.size() + 1 && nowUs - starvedUs >= SHORTEST_REST_US) {
             restEndsUs = Math.min(restEndsUs, nowUs);
         }
-        return nowUs < restEndsUs;
+        // A node that starved with nothing to lead shows by itself when that is over.
+        return nowUs < restEndsUs || nowUs - unfitUs < SHORTEST_REST_US;
     }
 }

@@ -22,6 +22,7 @@ public final class Intake {
     static final long WANTED_TURN_US = 50_000;
 
     private static final double LEAST_WINDOW = 2;
+    private static final double LEAST_SHARE_OF_REPORTS = 0.1;
     private static final double GROWS_E_FOLD_IN_US = 300_000;
     private static final double TURNS_AVERAGED = 8;
     /** An entry waits for the threads of the log, the disk and a follower. */
@@ -76,9 +77,13 @@ public final class Intake {
         return rounds < window;
     }
 
-    /** Whether one more that has waited at the leader may begin beside so many of its kind. Reports that wait at gateways get half of the window. */
-    public boolean hasRoomForBacklog(int rounds) {
-        return asking.isEmpty() || rounds < window / 2;
+    /**
+     * Whether one more transaction that has waited at the leader may begin beside so many of its kind. Reports that wait at gateways get up to half
+     * of the window, and less the more transactions wait, since each report that is logged only to be shed costs time too.
+     */
+    public boolean hasRoomForBacklog(int rounds, int waiting) {
+        return asking.isEmpty()
+                || rounds < window * (1 - Math.max(LEAST_SHARE_OF_REPORTS, window / (2 * window + waiting)));
     }
 
     /** The loop has fallen behind, or the last leader's had. */

@@ -55,14 +55,18 @@ public final class ChannelTurns {
     /** A leader that is short of time may have thousands waiting. */
     private static final int TICKS_A_SWEEP_IF_SHORT = 2;
 
+    /** A firing that has been passed over for this long goes before newer ones, so that none waits for ever. */
+    private static final long OVERDUE_US = 10_000_000;
+
     private static final long HALF_THE_FIRST_GAP_US = 25_000;
 
     private static final List<Urgency> SERVED_FIRST = List.of(Urgency.MANUAL, Urgency.NORMAL, Urgency.COMFORT);
 
     private static final Comparator<Turn> BY_PRIORITY =
             Comparator.comparingInt(turn -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()));
-    private static final Comparator<Turn> NEWEST_FIRST =
-            BY_PRIORITY.thenComparingLong(turn -> -turn.transaction.id.getCounter());
+    private static final Comparator<Turn> NEWEST_FIRST = BY_PRIORITY
+            .thenComparingLong(turn -> turn.overdueSinceUs)
+            .thenComparingLong(turn -> -turn.transaction.id.getCounter());
 
     private final Tenure tenure;
     private final Cells cells;
@@ -98,6 +102,7 @@ public final class ChannelTurns {
         final Channel channel;
         final String device;
         final long costUs;
+        long overdueSinceUs = Long.MAX_VALUE;
         long sinceUs;
         boolean wasCalled;
 
@@ -136,6 +141,9 @@ public final class ChannelTurns {
             if (neverWaits(transaction.work) || isFree) {
                 begin(turn);
             } else {
+                if (tenure.loop().wallUs() - transaction.work.sinceWallUs() >= OVERDUE_US) {
+                    turn.overdueSinceUs = transaction.work.sinceWallUs();
+                }
                 turn.channel.waiting.add(turn);
                 newestFirst.add(turn);
             }
@@ -221,7 +229,9 @@ public final class ChannelTurns {
     private void callNext(Collection<Channel> freed) {
         if (cells.intake().isLimited()) {
             for (Turn next = newestFirst.isEmpty() ? null : newestFirst.first();
-                    next != null && leaderHasRoom() && cells.intake().hasRoomForBacklog(calledRounds);
+                    next != null
+                            && leaderHasRoom()
+                            && cells.intake().hasRoomForBacklog(calledRounds, newestFirst.size());
                     next = newestFirst.higher(next)) {
                 if (hasRoom(next.channel)) {
                     call(next);

@@ -31,7 +31,8 @@ record JavaCommand(int cores, int devices) {
     private static final List<String> LESS_INLINING =
             List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
 
-    // Overload and failures take branches that never ran. The compiler would have left those out, and throw its code away just then.
+    // Overload and failures take branches that never ran. The compiler would have left those out, and throw its code
+    // away just then.
     private static final List<String> NO_GUESSING = List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
     static boolean isLarge(int devices) {
