@@ -35,4 +35,5 @@ The log gained no fact, only a description of each bag in the plan. The other op
 - `rouse test` stopped at every turn of every loop, which made a quiet week slow. A loop whose turn found nothing new now rests on the bench until a fact is logged. For that to
   change nothing, a turn after an idle one counts as exactly one period, in the plant too.
 - The first check of aggregates took a reading for logged only once it was in its sensor's own bag. A locked sensor reports one before that.
+- Two rules that flip a setting escaped the throttle, since the value's own commit carries no cascade. Derived bags now keep a spacing after a burst.
 - Hiding an unhealthy device's tuples from a loop made its `none` lines true. They are now unmet, as in a firing.

@@ -325,7 +325,10 @@ final class ShardLeader {
                 case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
                 case EXPLAIN -> explainer.explain(request.getExplain(), reply);
                 case DISABLE ->
-                    renameGuard.screen(request.getDisable(), reply, () -> firings.disable(request.getDisable(), reply));
+                    renameGuard.screen(request.getDisable(), reply, () -> {
+                        firings.disable(request.getDisable(), reply);
+                        controls.reviewAll();
+                    });
                 case RENAME_NOTICE -> {
                     renameGuard.notice(request.getRenameNotice(), reply);
                     firings.reviewAll();

@@ -104,6 +104,7 @@ class SequenceEditsTest {
     @ValueSource(
             strings = {
                 "schedule b1/hours holds \"off\"",
+                "bag {b}/more for b in * where has {b}/fan",
                 "rule r; when; rd b1/notes (1); do; let ?x = 1; put b1/fan (\"v\", ?x); end",
                 "rule r; when; rd b1/notes (?x); if (?x < 1); do; put b1/fan (\"v\", 1); end",
                 "rule r; watch only; when; rd b1/notes (1); do; put b1/fan (\"v\", 1); end"

@@ -67,6 +67,10 @@ final class InterlockDraft {
             throw new SyntaxException(
                     number, "write the point's name and a value or a test, with no variable, as in: (\"speed\", > 0)");
         }
+        if (!where.presences().isEmpty()) {
+            throw new SyntaxException(
+                    number, "leaving a line out would make an interlock forbid more; write has or lacks after its for");
+        }
         outputs.add(new RuleFile.OutputLine(
                 number,
                 device,

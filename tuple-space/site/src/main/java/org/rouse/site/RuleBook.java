@@ -130,9 +130,15 @@ final class RuleBook {
     }
 
     private void addBags(String file, RuleFile.BagTemplate template) {
+        boolean needsVersion4 = templates.isForOneBuilding(file)
+                || template.loops().stream()
+                        .anyMatch(loop -> !loop.where().presences().isEmpty());
         long heldBytes = template.holds().stream().mapToLong(Tuple::heapBytes).sum();
         templates.expand(file, template.line(), template.loops(), template.name(), turn -> {
             String name = turn.fill(template.name());
+            if (needsVersion4) {
+                needingVersion4.add(name);
+            }
             weight.add(template.holds().size(), name.length() + heldBytes);
             declare(
                     new StoreBag(name, strings(turn, file, template.line()).filled(template.holds())),

@@ -106,6 +106,10 @@ public final class Site {
         return !needingVersion4.isEmpty() && needingVersion4.contains(rule.name());
     }
 
+    public boolean needsVersion4(StoreBag bag) {
+        return !needingVersion4.isEmpty() && needingVersion4.contains(bag.name());
+    }
+
     public List<Interlock> interlocks() {
         return interlocks;
     }

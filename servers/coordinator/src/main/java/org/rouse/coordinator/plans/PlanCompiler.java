@@ -230,6 +230,9 @@ public final class PlanCompiler {
                     .addBagsBuilder()
                     .setName(bag.name())
                     .addAllHolds(bag.holds().stream().map(Protos::data).toList());
+            if (site.needsVersion4(bag)) {
+                plan(Names.building(bag.name())).setHasSequences(true);
+            }
             if (bag.derivation() != null) {
                 spec.setDerivation(Derivations.spec(bag.derivation()));
             }

@@ -17,12 +17,15 @@ import org.rouse.tuples.Value;
 
 /** Follows the readings and the health of an aggregate's devices, one change at a time. */
 final class AggregateBag extends DerivedBag {
+    /** A wide glob would otherwise add a commit to the history for each reading. */
+    private static final long SPACING_US = 100_000;
+
     private final Aggregate aggregate;
     private final AggregateTally tally;
     private final Pattern reading;
 
     AggregateBag(Tenure tenure, Home home, String bag, Priority priority, Aggregate aggregate) {
-        super(tenure, home, bag, priority);
+        super(tenure, home, bag, priority, priority == Priority.SAFETY ? 0 : SPACING_US);
         this.aggregate = aggregate;
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));

@@ -81,8 +81,13 @@ public final class Controls {
             if (control instanceof ControlLoop loop) {
                 loops.add(loop);
             }
-            control.reviewSoon();
         }
+        reviewAll();
+    }
+
+    /** Some rules may have been disabled or enabled. */
+    public void reviewAll() {
+        controls.values().forEach(Control::reviewSoon);
     }
 
     /** Also for a device whose health has changed. */

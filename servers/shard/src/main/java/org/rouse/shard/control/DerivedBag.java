@@ -19,14 +19,21 @@ import org.rouse.tuples.Tuple;
 abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBag {
     private static final long PAUSE_AFTER_ABORT_US = 1_000_000;
 
+    /** So many changes may come at once. Others keep their spacing. */
+    private static final int BURST = 32;
+
     final String bag;
 
     private final Priority priority;
+    private final long spacingUs;
+    private long spentUntilUs = Long.MIN_VALUE / 2;
+    private boolean isWaiting;
 
-    DerivedBag(Tenure tenure, Home home, String bag, Priority priority) {
+    DerivedBag(Tenure tenure, Home home, String bag, Priority priority, long spacingUs) {
         super(tenure, home);
         this.bag = bag;
         this.priority = priority;
+        this.spacingUs = spacingUs;
     }
 
     /** All that the bag should hold, given what it does. */
@@ -34,7 +41,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
 
     @Override
     final void review() {
-        if (isBusy() || tenure.isPaused() || tenure.quarantine().holds(culprit())) {
+        if (isBusy() || isWaiting || tenure.isPaused() || tenure.quarantine().holds(culprit())) {
             return;
         }
         List<Tuple> shown = tuples(bag);
@@ -59,10 +66,18 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     @Override
     public final void ended(HomeTransaction transaction, @Nullable Decision decision) {
         super.ended(transaction, decision);
-        if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            reviewSoon();
+        spentUntilUs = Math.max(spentUntilUs, tenure.steadyUs() - BURST * spacingUs) + spacingUs;
+        long pauseUs = decision != null && decision.getOutcome() == Outcome.COMMITTED
+                ? spentUntilUs - tenure.steadyUs()
+                : PAUSE_AFTER_ABORT_US;
+        isWaiting = pauseUs > 0;
+        if (isWaiting) {
+            tenure.agenda().after(pauseUs, () -> {
+                isWaiting = false;
+                reviewSoon();
+            });
         } else {
-            tenure.agenda().after(PAUSE_AFTER_ABORT_US, this::reviewSoon);
+            reviewSoon();
         }
     }
 }

@@ -16,10 +16,13 @@ import org.rouse.tuples.Value;
 
 /** Keeps the value of a setpoint or schedule in step with its orders and the clock. */
 final class SettingBag extends DerivedBag {
+    /** Rules that set each other off through a setting are slowed to this, since no cascade is counted through one. */
+    private static final long SPACING_US = 1_000_000;
+
     private final Setting setting;
 
     SettingBag(Tenure tenure, Home home, String bag, Priority priority, Setting setting) {
-        super(tenure, home, bag, priority);
+        super(tenure, home, bag, priority, SPACING_US);
         this.setting = setting;
     }
 

@@ -18,6 +18,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Disabled;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
@@ -63,6 +64,10 @@ final class WatchingRule extends LoggedRule {
         matchSinceUs = matchSinceUs != null ? matchSinceUs : Long.valueOf(nowUs);
         Map<String, Value> values = new HashMap<>(match.bindings());
         values.keySet().retainAll(used);
+        Disabled disabled = tenure.state().notes().disabled(rule.name(), nowUs);
+        if (disabled != null) {
+            timer = tenure.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
+        }
         if (values.equals(recordedWith) || !mayAct() || leftLying.size() >= MOST_LEFT_LYING) {
             return;
         }

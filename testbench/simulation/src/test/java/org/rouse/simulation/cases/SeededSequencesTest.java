@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +149,34 @@ class SeededSequencesTest {
                                         record.extras()))
                         .violations())
                 .anyMatch(violation -> violation.check().toString().equals(check));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"safety, true", "safety, false", "normal, true", "normal, false"})
+    void anAggregateThatNeverRestsDoesNotStarveItsReader(String priority, boolean sleeps) {
+        Stage stage = new Stage(folder).allowanceUa(6_000);
+        IntStream.range(0, 10).forEach(sensor -> stage.device("a/s-" + sensor, "sensor", "0"));
+        (sleeps ? stage.withoutWakeReceiver() : stage).path(3, 0.1).actuators("a/out");
+        stage.rules(new Drawn("a/out", "max", -1, 1).rule(priority));
+        IntStream.range(1, 1_000).forEach(step -> stage.sample(30L * step, "a/s-" + step % 10, step, ""));
+
+        assertThat(stage.play(40).record().transactions().stream()
+                        .filter(attempt ->
+                                attempt.committed() && "to-a/out".equals(attempt.rule()) && attempt.decidedUs() > 0)
+                        .map(attempt -> attempt.decidedUs() / 7_000_000))
+                .contains(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void aRuleThatSetsItselfOffThroughASetpointIsSlowed() {
+        Stage stage = new Stage(folder).actuators("a/out").rules("""
+                setpoint a/x holds 0 in 0..1 ""
+                rule flip; when; rd a/x (?x); do; set a/x ("value", 1 - ?x); end
+                """);
+
+        assertThat(stage.play(20).record().transactions())
+                .filteredOn(attempt -> attempt.decidedUs() < 20_000_000)
+                .hasSizeBetween(64, 120);
     }
 
     /** The output shows a hundred times the aggregate of the readings above {@code above}, or -100. */
