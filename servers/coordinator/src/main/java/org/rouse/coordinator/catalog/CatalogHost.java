@@ -53,4 +53,7 @@ public interface CatalogHost {
 
     /** Of the token that came with this node's credentials, revoked or not. */
     String firstTokenHash();
+
+    /** The nodes that hold the building. */
+    List<String> members(String building);
 }

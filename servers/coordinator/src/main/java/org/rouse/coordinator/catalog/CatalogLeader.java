@@ -84,7 +84,7 @@ final class CatalogLeader {
         this.log = log;
         this.loop = loop;
         this.host = host;
-        installer = new Installer(state, host);
+        installer = new Installer(state, host, loop);
         rollCall = new RollCall(state, host);
         loadWatch = new LoadWatch(host);
         editor = new SiteEditor(state, this, host, loop, background);

@@ -17,12 +17,24 @@ import org.rouse.coordinator.proto.PlacementOrBuilder;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.platform.Loop;
 
 /**
  * Brings each shard up to its plan. A new leader first asks which version a shard has, so that a change of the catalog's
  * leader sends no plans. A shard that does not answer is asked again at the next {@link #push}.
+ *
+ * <p>A plan holds up a loop of each of its shard's members, and an edit of a template changes every building's. So each node is given only a
+ * few at a time, or its rules and Raft's heartbeats would wait for them all.
  */
 final class Installer {
+    /** Of packed plans. It is about one building of 3,000 devices. */
+    private static final int BYTES_AT_ONCE = 32 << 10;
+
+    /** A shard that takes longer is waiting for something, and holds up no other. */
+    private static final long TURN_US = 1_000_000;
+
+    private final Loop loop;
+    private final Map<String, Turn> turns = new HashMap<>();
     private final CatalogState state;
     private final CatalogHost host;
     private final ShardVersions installed;
@@ -32,9 +44,12 @@ final class Installer {
 
     private boolean stopped;
 
+    private record Turn(List<String> nodes, int bytes, long endsUs) {}
+
     private record Failure(long version, String why) {}
 
-    Installer(CatalogState state, CatalogHost host) {
+    Installer(CatalogState state, CatalogHost host, Loop loop) {
+        this.loop = loop;
         this.state = state;
         this.host = host;
         installed = new ShardVersions(host);
@@ -45,14 +60,36 @@ final class Installer {
     }
 
     void push() {
+        turns.values().removeIf(turn -> turn.endsUs <= loop.nowUs());
         for (StoredPlan plan : state.plans()) {
             String building = plan.getBuilding();
             if (installed.of(building) < plan.getVersion()
                     && host.siteHiding(building) == null
-                    && asking.add(building)) {
+                    && !asking.contains(building)
+                    && takesATurn(plan)) {
+                asking.add(building);
                 ask(plan.toBuilder().clearPlan().build(), plan);
             }
         }
+    }
+
+    /** A shard whose version is unknown, as a new one or one with a new leader, is asked at once. */
+    private boolean takesATurn(StoredPlan plan) {
+        if (installed.of(plan.getBuilding()) == 0) {
+            return true;
+        }
+        Turn turn = new Turn(host.members(plan.getBuilding()), plan.getPlan().size(), loop.nowUs() + TURN_US);
+        for (String node : turn.nodes) {
+            int bytes = turns.values().stream()
+                    .filter(other -> other.nodes.contains(node))
+                    .mapToInt(Turn::bytes)
+                    .sum();
+            if (bytes > 0 && bytes + turn.bytes > BYTES_AT_ONCE) {
+                return false;
+            }
+        }
+        turns.put(plan.getBuilding(), turn);
+        return true;
     }
 
     /** Whether no shard still lacks a plan of this version of the site or an earlier one, unless it cannot install it or is out of reach. */
@@ -138,5 +175,6 @@ final class Installer {
             }
         }
         asking.remove(plan.getBuilding());
+        turns.remove(plan.getBuilding());
     }
 }

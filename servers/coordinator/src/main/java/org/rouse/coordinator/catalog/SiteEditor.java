@@ -158,12 +158,12 @@ final class SiteEditor {
             if (!objections.isEmpty()) {
                 return () -> refuse(edit, CatalogLeader.mistakes(objections));
             }
-            RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
+            List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
+            RuleMoves moves = new RuleMoves(plans, changes);
             Consumer<Result> refusal = why -> refuse(edit, why);
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
-            List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
             TupleLosses losses = new TupleLosses(changes, edit.consent, ClusterVersions.of(directory));
             Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses));
             RenameNotice notice = RenameNotice.newBuilder()

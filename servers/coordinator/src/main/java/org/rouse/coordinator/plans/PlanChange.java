@@ -8,7 +8,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.shard.state.Succession;
 
 /** One building's plan before and after an edit. A building that is new has an empty one before. */
-public record PlanChange(BuildingPlan before, BuildingPlan after, Succession succession) {
+public record PlanChange(BuildingPlan before, BuildingPlan after, Succession succession, boolean keepsEveryDevice) {
     public static List<PlanChange> between(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
         Map<String, StoredPlan> earlier = new HashMap<>();
         earlierPlans.forEach(plan -> earlier.put(plan.getBuilding(), plan));
@@ -17,7 +17,11 @@ public record PlanChange(BuildingPlan before, BuildingPlan after, Succession suc
                     StoredPlan old = earlier.get(plan.getBuilding());
                     BuildingPlan before = old == null ? BuildingPlan.getDefaultInstance() : Packing.plan(old);
                     BuildingPlan after = Packing.plan(plan);
-                    return new PlanChange(before, after, new Succession(before, after));
+                    return new PlanChange(
+                            before,
+                            after,
+                            new Succession(before, after),
+                            before.getDevicesList().equals(after.getDevicesList()));
                 })
                 .toList();
     }

@@ -40,21 +40,32 @@ public final class RuleMoves {
     /** By template, the rules that are in the new site and were not in the old, in that home. */
     private final Map<String, List<Placed>> arrivals = new HashMap<>();
 
-    public RuleMoves(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
+    public RuleMoves(List<StoredPlan> earlierPlans, List<PlanChange> changes) {
         Map<String, BuildingPlan> plans = new TreeMap<>();
-        earlierPlans.forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+        Map<String, BuildingPlan> unpacked = new HashMap<>();
+        changes.forEach(change -> unpacked.put(change.after().getBuilding(), change.before()));
+        earlierPlans.forEach(stored -> plans.put(
+                stored.getBuilding(),
+                unpacked.computeIfAbsent(stored.getBuilding(), unchanged -> Packing.plan(stored))));
         List<BuildingPlan> before = List.copyOf(plans.values());
         buildingsBefore.addAll(plans.keySet());
-        changedPlans.forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+        // A unit can only have moved within or between the buildings whose devices differ.
+        List<DeviceSpec> devicesBefore = new ArrayList<>();
+        List<DeviceSpec> devicesAfter = new ArrayList<>();
+        for (PlanChange change : changes) {
+            plans.put(change.after().getBuilding(), change.after());
+            if (!change.keepsEveryDevice()) {
+                devicesBefore.addAll(change.before().getDevicesList());
+                devicesAfter.addAll(change.after().getDevicesList());
+            }
+        }
         before.forEach(plan -> noteHomes(plan, homesBefore));
         plans.values().forEach(plan -> noteHomes(plan, homesAfter));
 
-        List<DeviceSpec> devicesBefore = devices(before);
-        List<DeviceSpec> devicesAfter = devices(plans.values());
         Map<String, Set<String>> zones = renamedZones(devicesBefore, devicesAfter);
         Map<String, Set<String>> zonesOfActuators = renamedZones(
                 devicesBefore, devicesAfter.stream().filter(RuleMoves::acts).toList());
-        Set<String> lasting = lastingZones(devicesBefore, devicesAfter);
+        Set<String> lasting = zones.isEmpty() ? Set.of() : lastingZones(devicesBefore, devicesAfter);
         Set<String> takenOver = zones.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         homesBefore.forEach((rule, home) -> {
             if (!homesAfter.getOrDefault(rule, home).equals(home)) {
@@ -228,10 +239,6 @@ public final class RuleMoves {
             }
         }
         return zones;
-    }
-
-    private static List<DeviceSpec> devices(Collection<BuildingPlan> plans) {
-        return plans.stream().flatMap(plan -> plan.getDevicesList().stream()).toList();
     }
 
     private static Map<Long, DeviceSpec> byUnit(List<DeviceSpec> devices) {

@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.Wiring;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.Fittings;
@@ -32,12 +34,14 @@ public final class SiteChangePreview {
                 .changedPlans();
         changes = PlanChange.between(first.changedPlans(), changed);
         strandings = new Strandings(changes);
-        moves = new RuleMoves(first.changedPlans(), changed);
+        moves = new RuleMoves(first.changedPlans(), changes);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
-        devices(first.changedPlans()).forEach(device -> earlier.put(Units.hardwareId(device), device));
+        List<PlanChange> refits =
+                changes.stream().filter(change -> !change.keepsEveryDevice()).toList();
+        devices(refits, PlanChange::before).forEach(device -> earlier.put(Units.hardwareId(device), device));
         changes.forEach(change -> renames.putAll(change.succession().renames()));
         earlier.values().forEach(device -> names.add(device.getName()));
-        for (DeviceSpec device : devices(changed)) {
+        for (DeviceSpec device : devices(refits, PlanChange::after)) {
             DeviceSpec was = earlier.get(Units.hardwareId(device));
             if (was != null) {
                 compare(was, device);
@@ -108,9 +112,9 @@ public final class SiteChangePreview {
                 : "starts from its initial values in its new building";
     }
 
-    private static List<DeviceSpec> devices(List<StoredPlan> plans) {
+    private static List<DeviceSpec> devices(List<PlanChange> plans, Function<PlanChange, BuildingPlan> side) {
         return plans.stream()
-                .flatMap(plan -> Packing.plan(plan).getDevicesList().stream())
+                .flatMap(plan -> side.apply(plan).getDevicesList().stream())
                 .toList();
     }
 }

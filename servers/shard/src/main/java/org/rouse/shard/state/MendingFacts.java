@@ -191,7 +191,7 @@ final class MendingFacts {
         if (state.plan.source().getVersion() > 0 && state.shelves.bag(kept) == null) {
             BuildingPlan.Builder plan = state.plan.source().toBuilder();
             plan.addBagsBuilder().setName(kept).setKept(true);
-            Installation.install(state, new Plan(plan.build(), state.plan.rules()), false);
+            Installation.install(state, new Plan(plan.build(), state.plan), false);
         }
     }
 

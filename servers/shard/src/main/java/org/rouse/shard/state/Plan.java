@@ -44,25 +44,32 @@ public final class Plan {
     private volatile byte @Nullable [] bytes;
 
     Plan(BuildingPlan source) {
-        this(source, Map.of());
+        this(source, Map.of(), Map.of());
     }
 
-    /** The rules that are {@code known} by their hashes are not parsed again. */
-    Plan(BuildingPlan source, Map<Long, Rule> known) {
+    /** The rules and devices that it shares with the earlier plan are not made again. */
+    Plan(BuildingPlan source, Plan earlier) {
+        this(source, earlier.rules, earlier.devices);
+    }
+
+    private Plan(BuildingPlan source, Map<Long, Rule> known, Map<String, DeviceSpec> knownDevices) {
         // Names are interned, as in rules, so that a look-up compares references and reads no text from memory.
         BuildingPlan.Builder interned = source.toBuilder().clearDevices();
         Map<List<PointSpec>, DeviceSpec> models = new HashMap<>();
         for (DeviceSpec given : source.getDevicesList()) {
             // Devices of one model share their list of points, which then stays in the processor's cache.
-            DeviceSpec device = models
-                    .computeIfAbsent(given.getPointsList(), points -> DeviceSpec.newBuilder()
-                            .addAllPoints(points)
-                            .build())
-                    .toBuilder()
-                    .mergeFrom(given.toBuilder().clearPoints().build())
-                    .setName(given.getName().intern())
-                    .setCell(given.getCell().intern())
-                    .build();
+            DeviceSpec same = knownDevices.get(given.getName());
+            DeviceSpec device = same != null && same.equals(given)
+                    ? same
+                    : models
+                            .computeIfAbsent(given.getPointsList(), points -> DeviceSpec.newBuilder()
+                                    .addAllPoints(points)
+                                    .build())
+                            .toBuilder()
+                            .mergeFrom(given.toBuilder().clearPoints().build())
+                            .setName(given.getName().intern())
+                            .setCell(given.getCell().intern())
+                            .build();
             interned.addDevices(device);
             devices.put(device.getName(), device);
             namesByCell

@@ -83,6 +83,6 @@ final class Renames {
             waiting.addAll(names);
         });
         state.staged.rename(renames);
-        return new Plan(renamed.build(), old.rules());
+        return new Plan(renamed.build(), old);
     }
 }

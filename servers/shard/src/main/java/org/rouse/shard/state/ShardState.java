@@ -119,8 +119,7 @@ public final class ShardState {
                                     .build());
                 }
             }
-            case INSTALLED ->
-                Installation.install(this, new Plan(fact.getInstalled(), plan.rules()), fact.getRenamesHealth());
+            case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan), fact.getRenamesHealth());
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());

@@ -30,13 +30,19 @@ public final class Succession {
         Map<CellAddress, String> bySeat = new HashMap<>();
         for (DeviceSpec device : old.getDevicesList()) {
             before.put(device.getName(), device);
-            byHardware.put(Units.hardwareId(device), device.getName());
             bySeat.put(CellAddress.of(device), device.getName());
         }
         Map<String, String> unitCameFrom = new HashMap<>();
         for (DeviceSpec device : next.getDevicesList()) {
             after.put(device.getName(), device);
-            String oldName = bySeat.getOrDefault(CellAddress.of(device), byHardware.get(Units.hardwareId(device)));
+            String oldName = bySeat.get(CellAddress.of(device));
+            if (oldName == null && !before.isEmpty()) {
+                // An id costs a hash, and most edits need none.
+                if (byHardware.isEmpty()) {
+                    before.forEach((name, unit) -> byHardware.put(Units.hardwareId(unit), name));
+                }
+                oldName = byHardware.get(Units.hardwareId(device));
+            }
             if (oldName != null && !oldName.equals(device.getName())) {
                 renames.put(oldName, device.getName().intern());
                 unitCameFrom.put(device.getName(), oldName);

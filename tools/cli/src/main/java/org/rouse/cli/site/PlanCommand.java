@@ -12,7 +12,10 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.Together;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
@@ -44,6 +47,9 @@ public final class PlanCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
+    private record InForce(
+            RouseClient client, Status status, @Nullable Site site) {}
+
     private record Plan(
             long base,
             SiteDifference difference,
@@ -57,15 +63,19 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        SiteFiles written = SiteFiles.read(folder);
-        Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
-        whole.warnings().forEach(warning -> output.progress("warning: " + warning));
-        RouseClient client = cluster.client();
-        Status status = client.status();
-        long base = status.siteVersion();
-        SiteFiles files = reach.edit(written, base, client).files();
-        Site site = files.equals(written) ? whole : SiteLoader.load(files);
-        Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
+Supplier<InForce> fetching = Together.meanwhile(this::inForce);
+SiteFiles written = SiteFiles.read(folder);
+Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
+whole.warnings().forEach(warning -> output.progress("warning: " + warning));
+RouseClient client = fetching.get().client;
+Status status = fetching.get().status;
+long base = status.siteVersion();
+SiteFiles files = reach.edit(written, base, client).files();
+Site site = files.equals(written) ? whole : SiteLoader.load(files);
+Site inForce = fetching.get().site;
+Supplier<RadioOutlook> radio = Together.meanwhile(() -> RadioOutlook.of(site, status, client));
+Supplier<HeartbeatCost> heartbeats = Together.meanwhile(() -> HeartbeatCost.of(inForce, site));
+Supplier<HoldOutlook> holds = Together.meanwhile(() -> HoldOutlook.of(site));
         SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
         SiteDifference difference =
                 SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
@@ -83,13 +93,18 @@ public final class PlanCommand implements Callable<Integer> {
                 upheaval,
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
-                RadioOutlook.of(site, status, client),
-                HeartbeatCost.of(inForce, site),
-                LoopCost.of(site, difference),
-                HoldOutlook.of(site));
+radio.get(), heartbeats.get(), LoopCost.of(site, difference), holds.get());
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
+    }
+
+    private InForce inForce() throws IOException {
+        RouseClient client = cluster.client();
+        Status status = client.status();
+        long version = status.siteVersion();
+        return new InForce(
+                client, status, version == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(version))));
     }
 
     private String text(Plan plan) {
