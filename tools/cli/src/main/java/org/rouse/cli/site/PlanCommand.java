@@ -63,19 +63,19 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-Supplier<InForce> fetching = Together.meanwhile(this::inForce);
-SiteFiles written = SiteFiles.read(folder);
-Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
-whole.warnings().forEach(warning -> output.progress("warning: " + warning));
-RouseClient client = fetching.get().client;
-Status status = fetching.get().status;
-long base = status.siteVersion();
-SiteFiles files = reach.edit(written, base, client).files();
-Site site = files.equals(written) ? whole : SiteLoader.load(files);
-Site inForce = fetching.get().site;
-Supplier<RadioOutlook> radio = Together.meanwhile(() -> RadioOutlook.of(site, status, client));
-Supplier<HeartbeatCost> heartbeats = Together.meanwhile(() -> HeartbeatCost.of(inForce, site));
-Supplier<HoldOutlook> holds = Together.meanwhile(() -> HoldOutlook.of(site));
+        Supplier<InForce> fetching = Together.meanwhile(this::inForce);
+        SiteFiles written = SiteFiles.read(folder);
+        Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
+        whole.warnings().forEach(warning -> output.progress("warning: " + warning));
+        RouseClient client = fetching.get().client;
+        Status status = fetching.get().status;
+        long base = status.siteVersion();
+        SiteFiles files = reach.edit(written, base, client).files();
+        Site site = files.equals(written) ? whole : SiteLoader.load(files);
+        Site inForce = fetching.get().site;
+        Supplier<RadioOutlook> radio = Together.meanwhile(() -> RadioOutlook.of(site, status, client));
+        Supplier<HeartbeatCost> heartbeats = Together.meanwhile(() -> HeartbeatCost.of(inForce, site));
+        Supplier<HoldOutlook> holds = Together.meanwhile(() -> HoldOutlook.of(site));
         SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
         SiteDifference difference =
                 SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
@@ -93,7 +93,10 @@ Supplier<HoldOutlook> holds = Together.meanwhile(() -> HoldOutlook.of(site));
                 upheaval,
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
-radio.get(), heartbeats.get(), LoopCost.of(site, difference), holds.get());
+                radio.get(),
+                heartbeats.get(),
+                LoopCost.of(site, difference),
+                holds.get());
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
