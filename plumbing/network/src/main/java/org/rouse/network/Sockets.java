@@ -30,9 +30,8 @@ final class Sockets extends AbstractScheduledEventExecutor implements IoEventLoo
     private static final int TASKS_A_TURN = 1_024;
 
     static {
-        // Netty's search for leaked buffers fills in a stack trace for every 128th, which took 1 to 2% of a gateway.
-        // Turn it on with
-        // -Dio.netty.leakDetection.level=simple if direct memory grows. See journal/gateway-time.md.
+        // Netty's search for leaked buffers fills in a stack trace for every 128th, about 1% of a gateway's time.
+        // If direct memory grows, turn it on with -Dio.netty.leakDetection.level=simple. See journal/gateway-time.md.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         }

@@ -43,7 +43,13 @@ public final class GatewayShell {
     /** Where a gateway looks for its radio unless it is told, and where simulated cells listen. */
     public static final String DEFAULT_RADIO = "127.0.0.1:7600";
 
-    public static final int GATEWAYS_A_LOOP = 50;
+    private static final int GATEWAYS_A_LOOP = 75;
+
+    /**
+     * With 150, the campus's gateways take 1.8 cores at the peak in place of 2.5. It is not the default because their threads are
+     * then 87% busy. Set it where a large site must fit a small machine. See journal/gateway-time.md.
+     */
+    private static final String GATEWAYS_A_LOOP_VARIABLE = "ROUSE_GATEWAYS_A_THREAD";
 
     /** Only a loop with many gateways is ever busy enough to nap. */
     private static final Duration NAP = Duration.ofNanos(500_000);
@@ -77,7 +83,7 @@ public final class GatewayShell {
 
     public static GatewayShell start(Settings settings, Threads threads) throws IOException {
         GatewayShell shell = new GatewayShell();
-        int loopCount = Math.min(Threads.cores(), 1 + (settings.credentials().size() - 1) / GATEWAYS_A_LOOP);
+        int loopCount = Math.min(Threads.cores(), 1 + (settings.credentials().size() - 1) / gatewaysALoop());
         List<GatewayLoop> loops = IntStream.range(0, loopCount)
                 .mapToObj(number -> new GatewayLoop(threads, threads.loop("gateways-" + number, NAP)))
                 .toList();
@@ -116,6 +122,20 @@ public final class GatewayShell {
             loop.execute(gateway::start);
         }
         return shell;
+    }
+
+    /** The most gateways that share a thread, while there are cores for more threads. */
+    public static int gatewaysALoop() {
+        String given =
+                System.getenv().getOrDefault(GATEWAYS_A_LOOP_VARIABLE, "").strip();
+        if (given.isEmpty()) {
+            return GATEWAYS_A_LOOP;
+        }
+        if (!given.matches("[1-9][0-9]{0,3}")) {
+            throw new IllegalArgumentException(
+                    GATEWAYS_A_LOOP_VARIABLE + " is '" + given + "'; give a whole number from 1 to 9999, or unset it");
+        }
+        return Integer.parseInt(given);
     }
 
     /** The cells that each gateway serves or backs up, whose secrets its credentials must hold. */

@@ -27,6 +27,9 @@ record JavaCommand(int cores, int devices) {
     private static final List<String> GATEWAYS_COLLECTOR =
             List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xms48m", "-XX:MaxNewSize=768m");
 
+    private static final List<String> LARGE_PAGES_IF_ANY =
+            List.of("-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages", "-Xlog:pagesize=off");
+
     // With the usual inlining, the optimising compiler is still busy a minute into the peak.
     private static final List<String> LESS_INLINING =
             List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
@@ -56,6 +59,7 @@ record JavaCommand(int cores, int devices) {
             command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmn24m"));
         } else if (job.hasGateways()) {
             command.addAll(GATEWAYS_COLLECTOR);
+            command.addAll(LARGE_PAGES_IF_ANY);
             command.addAll(LESS_INLINING);
         } else {
             // Memory is touched at the start, in large pages, since a page fault is slow in a virtual machine.

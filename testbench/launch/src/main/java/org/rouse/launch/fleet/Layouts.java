@@ -30,8 +30,6 @@ public final class Layouts {
     private static final int CORES_A_PROCESS = 4;
     // Every JVM compiles the same code again, which on a large site takes more of the machine than the work does.
     private static final int CORES_A_LARGE_PROCESS = 32;
-    /** As many as share a gateways' thread, so that the two talk only to each other, in bundles. */
-    private static final int CELLS_A_THREAD = GatewayShell.GATEWAYS_A_LOOP;
 
     private Layouts() {}
 
@@ -74,13 +72,15 @@ public final class Layouts {
         for (int i = 0; i < gateways.size(); i++) {
             job(layout, "gateways-" + (i + 1)).getGatewaysBuilder().addAllGateways(gateways.get(i));
         }
+        // As many as share a gateways' thread, so that the two talk only to each other, in bundles.
+        int cellsAThread = GatewayShell.gatewaysALoop();
         List<List<String>> devices = split(cells, processes);
         for (int i = 0; i < devices.size(); i++) {
             DevicesJob.Builder job =
                     job(layout, "devices-" + (i + 1)).getDevicesBuilder().addAllCells(devices.get(i));
             do {
                 job.addPorts(ports.getAsInt());
-            } while (job.getPortsCount() < Math.min(cores / processes, (job.getCellsCount() - 1) / CELLS_A_THREAD + 1));
+            } while (job.getPortsCount() < Math.min(cores / processes, (job.getCellsCount() - 1) / cellsAThread + 1));
         }
         return layout.build();
     }

@@ -23,7 +23,8 @@ class JavaCommandTest {
                 Job.newBuilder().setGateways(GatewaysJob.getDefaultInstance()).build());
 
         assertThat(options(String.join(" ", command)))
-                .filteredOn(option -> !option.matches(".*(Xlog|VMOutput|PerfData|OutOfMemory|ProcessorCount).*"))
+                .filteredOn(option ->
+                        !option.matches(".*(Xlog:disable|Xlog:all|VMOutput|PerfData|OutOfMemory|ProcessorCount).*"))
                 .containsExactlyInAnyOrderElementsOf(launchersOptions("gateway)"));
     }
 
