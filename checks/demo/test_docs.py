@@ -98,7 +98,14 @@ class WithTheDemoTest(DemoCase):
             "rouse replace": "Install unit 2",
         }.items():
             self.reader.follow("docs/daily-work.md", words, expected)
-        self.assertIn("purge:b01/c01/lab-1", (self.reader.folder / "audit.csv").read_text())
+        self.assertIn("purge:b01/c01/lab-1", (self.reader.folder / "history.csv").read_text())
+
+    def test_an_inspection(self):
+        self.reader.follow("docs/records.md", "rouse audit", "why: filter change")
+        self.reader.follow("docs/records.md", "rouse trend", r"(?s)co2 +ppm +\d+.*fan +health +ok")
+        scrape = self.reader.type('curl -sf -H "Authorization: Bearer $(cat %s)" %s/metrics/points'
+                                  % (self.told(r"token file +(\S+)"), self.told(r"ROUSE_SERVER=([^,]+)")))
+        scrape.printed(r'^rouse_point\{building="b01",device="b01/c01/lab-1/co2",point="ppm",role="sensor"\} \d+$')
 
 
 class WithoutAClusterTest(unittest.TestCase):

@@ -70,14 +70,17 @@ public final class ActionLog {
     }
 
     private static boolean isWanted(Action action, Recall recall) {
-        String name = recall.getName();
         return action.getAtUs() >= recall.getSinceUs()
                 && (recall.getUntilUs() == 0 || action.getAtUs() <= recall.getUntilUs())
-                && (name.isEmpty()
-                        || List.of(action.getBy(), action.getVerb(), action.getSubject())
-                                .contains(name)
-                        || action.getSubject().startsWith(name + ":")
-                        || action.getSubject().startsWith(name + "/"));
+                && concerns(action, recall.getName());
+    }
+
+    public static boolean concerns(Action action, String name) {
+        return name.isEmpty()
+                || List.of(action.getBy(), action.getVerb(), action.getSubject())
+                        .contains(name)
+                || action.getSubject().startsWith(name + ":")
+                || action.getSubject().startsWith(name + "/");
     }
 
     private static String shortened(String text) {

@@ -24,6 +24,7 @@ public final class Reasons {
             switch (request.getKindCase()) {
                 case SUBMIT -> request.getSubmitBuilder().setWhy(why);
                 case ACKNOWLEDGE -> request.getAcknowledgeBuilder().setWhy(why);
+                case SHELVE -> request.getShelveBuilder().getAlarmBuilder().setWhy(why);
                 case DISABLE -> request.getDisableBuilder().setWhy(why);
                 case HAND_BACK -> request.getHandBackBuilder().setWhy(why);
                 case MEND -> {

@@ -55,9 +55,12 @@ final class BackupFiles {
         } finally {
             delete(file);
         }
-        CompletableFuture<Void> written = backups.take(
+        CompletableFuture<List<String>> written = backups.take(
                         wallUs(), writer::useFormat, page -> CompletableFuture.runAsync(() -> writer.add(page)))
-                .thenAcceptAsync(writer::finish)
+                .thenApplyAsync(backup -> {
+                    writer.finish(backup);
+                    return List.copyOf(backup.getAuditLackingList());
+                })
                 .whenComplete((done, failure) -> writer.close())
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
@@ -65,8 +68,9 @@ final class BackupFiles {
                     }
                 });
         call.keepAlive();
-        call.await(written, done -> Future.succeededFuture(saved)
-                .compose(call.begin(200, "application/gzip")::sendFile)
+        call.await(written, lacking -> Future.succeededFuture(saved)
+                .compose(call.begin(200, "application/gzip")
+                        .putHeader("rouse-audit", lacking.isEmpty() ? "whole" : "incomplete")::sendFile)
                 .onComplete(sent -> close(saved)));
     }
 

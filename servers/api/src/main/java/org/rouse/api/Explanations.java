@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
@@ -15,10 +16,12 @@ import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Shelve;
 import org.rouse.rules.Names;
 
 /** Questions and orders about a rule, a bag, a transaction or an alarm. A rule's name need not say where its home is, so every building is asked. */
 final class Explanations {
+    private static final Duration LONGEST_SHELVED = Duration.ofDays(31);
     private static final long LONGEST_DISABLED_MS = Duration.ofDays(366).toMillis();
 
     private final Coordinator coordinator;
@@ -112,22 +115,47 @@ final class Explanations {
     }
 
     void acknowledge(Call call, TokenGrant token) {
+        orderForAlarm(call, token, List.of("building", "id"), (fields, alarm) -> ShardRequest.newBuilder()
+                .setAcknowledge(alarm));
+    }
+
+    void shelve(Call call, TokenGrant token) {
+        orderForAlarm(call, token, List.of("building", "id", "for_ms"), (fields, alarm) -> {
+            long forMs = fields.number("for_ms", Long.MAX_VALUE, Long.MAX_VALUE);
+            if (forMs > LONGEST_SHELVED.toMillis()) {
+                throw Rejection.invalid(
+                        "an alarm is shelved for a given time, of at most " + LONGEST_SHELVED.toDays() + " days");
+            }
+            return ShardRequest.newBuilder()
+                    .setShelve(Shelve.newBuilder().setAlarm(alarm).setForMs(forMs));
+        });
+    }
+
+    void unshelve(Call call, TokenGrant token) {
+        orderForAlarm(call, token, List.of("building", "id"), (fields, alarm) -> ShardRequest.newBuilder()
+                .setShelve(Shelve.newBuilder().setAlarm(alarm)));
+    }
+
+    private void orderForAlarm(
+            Call call,
+            TokenGrant token,
+            List<String> known,
+            BiFunction<RequestFields, Acknowledge, ShardRequest.Builder> order) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = call.order(body, List.of("building", "id"));
+            RequestFields fields = call.order(body, known);
             String id = fields.text("id");
             boolean isCondition = id.startsWith(AlarmIds.OF_A_CONDITION);
             long number = RequestFields.positive(
                     "id", isCondition ? id.substring(AlarmIds.OF_A_CONDITION.length()) : id, Long.MAX_VALUE);
-            Acknowledge.Builder order = Acknowledge.newBuilder().setBy(token.name());
-            ShardRequest request = ShardRequest.newBuilder()
-                    .setAcknowledge(isCondition ? order.setCondition(number) : order.setAlarm(number))
-                    .build();
-            coordinator.request(fields.text("building"), request, call.resume(reply -> {
-                if (!reply.hasStatus()) {
-                    throw Rejection.of(reply);
-                }
-                call.reply(200, json -> json.writeStringField("name", AlarmIds.text(request.getAcknowledge())));
-            }));
+            Acknowledge.Builder by = Acknowledge.newBuilder().setBy(token.name());
+            Acknowledge alarm = (isCondition ? by.setCondition(number) : by.setAlarm(number)).build();
+            coordinator.request(
+                    fields.text("building"), order.apply(fields, alarm).build(), call.resume(reply -> {
+                        if (!reply.hasStatus()) {
+                            throw Rejection.of(reply);
+                        }
+                        call.reply(200, json -> json.writeStringField("name", AlarmIds.text(alarm)));
+                    }));
         });
     }
 

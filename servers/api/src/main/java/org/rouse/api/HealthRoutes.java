@@ -75,7 +75,7 @@ final class HealthRoutes {
                         ClusterMetrics.writeStatus(page, status);
                         ClusterMetrics.writeUpkeep(page, coordinator.disks(), coordinator.certificates());
                         ClusterMetrics.writeCounts(page, replies);
-                        call.reply(200, "text/plain; version=0.0.4; charset=utf-8", page.body());
+                        call.reply(200, PrometheusPage.TYPE, page.body());
                     });
         });
     }

@@ -122,7 +122,7 @@ final class HistoryRoutes {
                 found.values().stream().mapToLong(Actions::getForgottenUs).max().orElse(0));
     }
 
-    private static Recall.Builder recall(RequestFields query) {
+    static Recall.Builder recall(RequestFields query) {
         return Recall.newBuilder()
                 .setName(Objects.requireNonNullElse(query.optionalText("name"), ""))
                 .setSinceUs(wallUs(query.optionalText("since")))

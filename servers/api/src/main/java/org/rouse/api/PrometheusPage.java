@@ -7,6 +7,8 @@ import java.util.StringJoiner;
 
 /** Writes Prometheus's text format. Labels are given as a name and a value in turn. */
 final class PrometheusPage {
+    static final String TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
     private final Body text = new Body();
     private String family = "";
 

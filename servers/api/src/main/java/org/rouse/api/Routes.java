@@ -85,6 +85,12 @@ final class Routes {
                 .handler(forRole(VIEWER, (call, token) -> history.apply(call).page(call)));
         router.get("/v1/actions")
                 .handler(forRole(VIEWER, (call, token) -> history.apply(call).actions(call)));
+        router.get("/v1/audit")
+                .handler(forRole(VIEWER, (call, token) -> new AuditRoutes(gate.clusterFor(call)).page(call)));
+        router.get("/v1/trends")
+                .handler(forRole(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).page(call)));
+        router.get("/metrics/points")
+                .handler(forRole(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).metrics(call)));
         router.get("/v1/why")
                 .handler(forRole(
                         VIEWER, (call, token) -> explanations.apply(call).why(call)));
@@ -127,6 +133,12 @@ final class Routes {
         router.post("/v1/alarms/acknowledge")
                 .handler(forRole(
                         OPERATOR, (call, token) -> explanations.apply(call).acknowledge(call, token)));
+        router.post("/v1/alarms/shelve")
+                .handler(forRole(
+                        OPERATOR, (call, token) -> explanations.apply(call).shelve(call, token)));
+        router.post("/v1/alarms/unshelve")
+                .handler(forRole(
+                        OPERATOR, (call, token) -> explanations.apply(call).unshelve(call, token)));
         router.post("/v1/devices/hand-back")
                 .handler(forRole(
                         OPERATOR, (call, token) -> explanations.apply(call).handBack(call, token)));

@@ -19,9 +19,11 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.messages.proto.Shelving;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Severity;
 import org.rouse.site.Place;
 
 /** What the cluster says, in the shapes of openapi.yaml. */
@@ -214,9 +216,20 @@ final class Views {
         map(json, "radio_versions", shard.getRadioVersionsMap());
         map(json, "health", shard.getHealthMap());
         JsonWriter.objects(json, "alarms", shard.getAlarmsList(), alarm -> alarm(json, alarm));
+        JsonWriter.objects(json, "shelvings", shard.getShelvingsList(), shelving -> shelving(json, shelving));
+        JsonWriter.strings(json, "routes", shard.getRoutesList());
     }
 
-    private static void alarm(JsonGenerator json, Alarm alarm) throws IOException {
+    private static void shelving(JsonGenerator json, Shelving shelving) throws IOException {
+        json.writeStringField("id", shelving.getId());
+        json.writeStringField("kind", shelving.getKind());
+        json.writeStringField("subject", shelving.getSubject());
+        json.writeStringField("by", shelving.getBy());
+        json.writeStringField("why", shelving.getWhy());
+        time(json, "until", shelving.getUntilUs());
+    }
+
+    static void alarm(JsonGenerator json, Alarm alarm) throws IOException {
         json.writeStringField("kind", alarm.getKind());
         json.writeStringField("subject", alarm.getSubject());
         json.writeStringField("text", alarm.getText());
@@ -226,6 +239,18 @@ final class Views {
         json.writeBooleanField("clears_itself", alarm.getId() == 0);
         json.writeBooleanField("active", !alarm.getCauseEnded());
         json.writeBooleanField("unconfirmed", alarm.getUnconfirmed());
+        json.writeStringField(
+                "severity",
+                alarm.getSeverity().isEmpty() ? Severity.usual(alarm.getKind()).toString() : alarm.getSeverity());
+        JsonWriter.textOrNull(json, "route", alarm.getRoute());
+        JsonWriter.textOrNull(json, "escalated_to", alarm.getEscalatedTo());
+        JsonWriter.textOrNull(json, "latest_text", alarm.getLatestText());
+        time(json, "raised_at", alarm.getRaisedUs());
+        if (alarm.hasShelved()) {
+            json.writeObjectFieldStart("shelved");
+            shelving(json, alarm.getShelved());
+            json.writeEndObject();
+        }
         json.writeBooleanField("acknowledged", alarm.hasAcknowledged());
         if (alarm.hasAcknowledged()) {
             json.writeStringField("acknowledged_by", alarm.getAcknowledged().getBy());

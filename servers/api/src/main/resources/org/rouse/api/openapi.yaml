@@ -122,6 +122,39 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: One page of the audit, which has people's actions, alarms and safety firings.
+      parameters:
+        - {name: building, in: query, description: Only the records of this one., schema: {type: string}}
+        - {name: name, in: query, description: "A building, zone, device, rule, template, token, key, alarm, or kind of action or alarm.", schema: {type: string}}
+        - {name: kind, in: query, schema: {type: string, enum: [action, transaction, firing, alarm]}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Records of this very time are left out., schema: {type: string, format: date-time}}
+        - {name: limit, in: query, description: "A page may have fewer, or more of one time.", schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+        - {name: first, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
+      responses:
+        "200":
+          description: The page. There are more unless "next" is null, even if it is empty.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/trends:
+    get:
+      operationId: trends
+      summary: One page of what a point has shown, or all of a device's.
+      parameters:
+        - {name: name, in: query, required: true, description: "A device, or a point such as b01/lab-1/co2.ppm or b01/lab-1/co2.health.", schema: {type: string}}
+        - {name: since, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Rows of this very time are left out. Else now., schema: {type: string, format: date-time}}
+        - {name: every_ms, in: query, description: "A row for each interval of this multiple of 100 ms, from since on. Else one for each change.", schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The page. There are more unless "next" is null.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Trends"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/why:
     get:
       operationId: why
@@ -293,6 +326,37 @@ paths:
     post:
       operationId: acknowledgeAlarm
       summary: Acknowledge an alarm. It closes, or stays open and marked while its cause lasts. Needs the role operator.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, why: {type: string}}}
+      responses:
+        "200":
+          description: The shard has recorded it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Named"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alarms/shelve:
+    post:
+      operationId: shelveAlarm
+      summary: Keep the alarms of this one's kind and subject from calling anybody, for up to 31 days. Needs the role operator.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [building, id, for_ms, why]
+              properties: {building: {type: string}, id: {type: string}, for_ms: {type: integer, format: int64}, why: {type: string}}
+      responses:
+        "200":
+          description: The shard has recorded it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Named"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alarms/unshelve:
+    post:
+      operationId: unshelveAlarm
+      summary: End an alarm's shelving. Needs the role operator.
       requestBody:
         required: true
         content:
@@ -542,6 +606,17 @@ paths:
       responses:
         "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /metrics/points:
+    get:
+      operationId: pointMetrics
+      summary: Every reading and output that is observed now, for Prometheus.
+      parameters:
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+      responses:
+        "200":
+          description: The gauges rouse_point and rouse_points_up.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /health/live:
     get:
       operationId: live
@@ -733,6 +808,50 @@ components:
         subject: {type: string}
         detail: {type: string, nullable: true}
         why: {type: string, nullable: true}
+    Audit:
+      type: object
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
+        next: {type: string, format: date-time, nullable: true, description: "The next page's since, or its until if the newest come first."}
+        missing: {type: array, items: {type: string}, description: "The buildings, and (catalog), of which the page may lack some."}
+    AuditRecord:
+      type: object
+      required: [at, kind]
+      properties:
+        at: {type: string, format: date-time}
+        kind: {type: string, enum: [action, transaction, firing, alarm]}
+        building: {type: string, nullable: true}
+        action: {$ref: "#/components/schemas/Action"}
+        priority: {type: string, description: Of a decision.}
+        decision: {$ref: "#/components/schemas/Answer"}
+        change: {type: string, description: "What became of the alarm, such as raised, returned or closed."}
+        alarm: {$ref: "#/components/schemas/Alarm"}
+    Trends:
+      type: object
+      properties:
+        series: {type: array, items: {$ref: "#/components/schemas/TrendSeries"}}
+        next: {type: string, format: date-time, nullable: true, description: The next page's since.}
+        incomplete: {type: boolean, description: The building's leader has yet to copy some of its trends from the other members.}
+        time_zone: {type: string}
+    TrendSeries:
+      type: object
+      properties:
+        device: {type: string}
+        point: {type: string}
+        role: {type: string, enum: [sensor, output, event, health]}
+        rows: {type: array, items: {$ref: "#/components/schemas/TrendRow"}, description: "Without every_ms, the first says where the point stood at since, unless it is an event."}
+    TrendRow:
+      type: object
+      properties:
+        at: {type: string, format: date-time}
+        value: {nullable: true, description: "A string, number or boolean, or null in a gap. Of an interval, the last that was observed in it."}
+        instant: {type: boolean, description: Only if true. The value says nothing of the time after it.}
+        carried: {type: boolean, description: "Only if true. Nothing was reported at this time: the page begins, or a gap ends."}
+        min: {type: number, nullable: true, description: "This and the rest are only of an interval. True counts as 1, and false as 0."}
+        mean: {type: number, nullable: true, description: "Weighted by time, over the time that was observed."}
+        max: {type: number, nullable: true}
+        observed_ms: {type: integer, format: int64}
+        samples: {type: integer}
     Timelines:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -799,7 +918,7 @@ components:
         lacks:
           type: array
           items: {type: string}
-          description: Of a restore, what the backup is too old to hold.
+          description: Of a restore, what the backup does not hold.
         paused:
           type: array
           items:
@@ -973,6 +1092,8 @@ components:
         gateway_releases: {type: object, description: The version of the program of each gateway that serves it or stands by., additionalProperties: {type: string}}
         health: {type: object, description: How many devices are in each state of health., additionalProperties: {type: integer}}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+        shelvings: {type: array, items: {$ref: "#/components/schemas/Shelving"}}
+        routes: {type: array, items: {type: string}, description: Those that this building's alarms can take.}
     Alarm:
       type: object
       properties:
@@ -988,6 +1109,21 @@ components:
         acknowledged: {type: boolean}
         acknowledged_by: {type: string, description: The name of the token. Only of an acknowledged alarm.}
         acknowledged_at: {type: string, format: date-time, description: Only of an acknowledged alarm.}
+        severity: {type: string, enum: [critical, high, medium, low]}
+        route: {type: string, nullable: true, description: "From alarms.csv, or default. A leader of release 0.3.0 gives none."}
+        escalated_to: {type: string, nullable: true, description: "The route that it has also gone to, since nobody acknowledged it in time."}
+        latest_text: {type: string, nullable: true, description: "What its rule's alarm line last gave in the same match, if that is another text."}
+        raised_at: {type: string, format: date-time, nullable: true, description: When its cause last began. One that clears itself has only since.}
+        shelved: {$ref: "#/components/schemas/Shelving"}
+    Shelving:
+      type: object
+      properties:
+        id: {type: string, description: That of the alarm which was shelved. It ends the shelving even after that alarm has closed.}
+        kind: {type: string}
+        subject: {type: string}
+        by: {type: string}
+        why: {type: string}
+        until: {type: string, format: date-time, nullable: true}
     Explanation:
       type: object
       properties:

@@ -25,9 +25,12 @@ import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
+import org.rouse.messages.proto.AuditPage;
+import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
@@ -225,6 +228,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<AuditPage> audit(AuditQuery query) {
+        return CompletableFuture.completedFuture(AuditPage.getDefaultInstance());
+    }
+
+    @Override
     public boolean mayLackBuildings() {
         return cutOff;
     }
@@ -232,6 +240,11 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public CompletableFuture<Map<String, Long>> planVersions() {
         return completedFuture(Map.of());
+    }
+
+    @Override
+    public int clusterVersion() {
+        return Release.NEWEST_VERSION;
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.AuditPage;
+import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
@@ -52,6 +54,9 @@ public interface Coordinator {
     /** The version of the site that this node's copy of the directory is of. */
     long siteVersion();
 
+    /** By this node's copy of the directory. */
+    int clusterVersion();
+
     /** Those that only an earlier site had. Their shards keep their history, and the alarms that nobody has acknowledged. */
     List<String> formerBuildings();
 
@@ -89,6 +94,9 @@ public interface Coordinator {
 
     /** What people did to the site, the tokens and the coordinators. Each change takes the name of its token as {@code by}. */
     CompletableFuture<Actions> actions(Recall recall);
+
+    /** The catalog's share of the audit. */
+    CompletableFuture<AuditPage> audit(AuditQuery query);
 
     /** Never fails: whatever does not answer within about a second is shown as missing. */
     CompletableFuture<ClusterStatus> status();

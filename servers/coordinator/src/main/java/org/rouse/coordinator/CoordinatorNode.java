@@ -26,6 +26,8 @@ import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.AuditPage;
+import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
@@ -129,6 +131,11 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public boolean mayLackBuildings() {
         return hosting.mayLackBuildings();
+    }
+
+    @Override
+    public int clusterVersion() {
+        return hosting.clusterVersion();
     }
 
     @Override
@@ -262,6 +269,11 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<Actions> actions(Recall recall) {
         return ask(CatalogRequest.newBuilder().setActions(recall), CatalogReply::getActions);
+    }
+
+    @Override
+    public CompletableFuture<AuditPage> audit(AuditQuery query) {
+        return ask(CatalogRequest.newBuilder().setAudit(query), CatalogReply::getAudit);
     }
 
     @Override

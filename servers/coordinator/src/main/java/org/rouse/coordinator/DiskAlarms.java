@@ -32,6 +32,8 @@ final class DiskAlarms {
     private volatile Disk.Space own = new Disk.Space(0, 0);
     private volatile Map<String, List<Alarm>> byBuilding = Map.of();
 
+    private boolean isGivingUp;
+
     private record Shortage(DiskUsage.Level level, Alarm alarm) {}
 
     DiskAlarms(Hosting hosting, Disk disk, Executor background) {
@@ -50,6 +52,7 @@ final class DiskAlarms {
             }
             hosting.loop().execute(() -> {
                 review();
+                makeRoom();
                 hosting.loop().after(LOOK_EVERY_US, this::watch);
             });
         });
@@ -85,6 +88,19 @@ final class DiskAlarms {
         byBuilding = shortages.values().stream()
                 .map(Shortage::alarm)
                 .collect(Collectors.groupingBy(alarm -> buildingOf(alarm.getSubject(), directory)));
+    }
+
+    private void makeRoom() {
+        boolean was = isGivingUp;
+        isGivingUp = new DiskUsage(hosting.self(), own.freeBytes() >> 20, own.totalBytes() >> 20).mustGiveUpRecords();
+        if (isGivingUp && !was) {
+            LOG.warn(
+                    "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends.",
+                    hosting.self());
+        }
+        if (isGivingUp) {
+            hosting.groups().forEach(Group::giveUpSpace);
+        }
     }
 
     private @Nullable Shortage judge(DiskUsage usage, @Nullable Shortage before) {

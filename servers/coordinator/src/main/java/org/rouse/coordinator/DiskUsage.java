@@ -31,6 +31,11 @@ public record DiskUsage(String node, long freeMib, long totalMib) {
         return null;
     }
 
+    /** Half of the room that raises the last alarm is left, so a person has been called before anything goes. */
+    boolean mustGiveUpRecords() {
+        return freeMib < limitMib(Level.FULL) / 2;
+    }
+
     private double limitMib(Level level) {
         return Math.min((double) level.freeMib, totalMib * (level.freePercent / 100.0));
     }
@@ -38,6 +43,6 @@ public record DiskUsage(String node, long freeMib, long totalMib) {
     String warning(Level level) {
         return "the disk of " + node + " has under "
                 + (long) Math.ceil(limitMib(level)) + " MiB free of " + totalMib
-                + ", and a coordinator stops when its disk is full; free some space or enlarge the disk";
+                + ". Old routine decisions and trends go first, and a coordinator stops when its disk is full; free some space or enlarge the disk";
     }
 }

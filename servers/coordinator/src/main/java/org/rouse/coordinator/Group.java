@@ -18,6 +18,7 @@ import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Member;
 import org.rouse.replication.MemberStatus;
@@ -92,6 +93,7 @@ final class Group {
             }
             Member held = member;
             if (held != null && !holds) {
+                requireNonNull(service).removed();
                 member = null;
                 service = null;
                 held.remove();
@@ -177,6 +179,21 @@ final class Group {
             return placement.getHoldersList().contains(self());
         }
         return held.status().role() == MemberStatus.Role.REJOINING || its.isCopying();
+    }
+
+    /** Deletes some of what the replica can do without. */
+    void giveUpSpace() {
+        loop.execute(() -> {
+            ReplicatedService held = service;
+            if (held != null) {
+                held.giveUpSpace();
+            }
+        });
+    }
+
+    List<Alarm> conditions() {
+        ReplicatedService held = service;
+        return held == null ? List.of() : held.conditions();
     }
 
     long leaderTerm() {
@@ -297,6 +314,11 @@ final class Group {
         @Override
         public void overridden() {
             service.overridden();
+        }
+
+        @Override
+        public void snapshotEndsAt(long index) {
+            service.snapshotEndsAt(index);
         }
 
         @Override

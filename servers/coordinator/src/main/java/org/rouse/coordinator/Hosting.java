@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.audit.AuditFormat;
 import org.rouse.coordinator.catalog.Catalog;
 import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
@@ -40,8 +41,11 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.coordinator.volumes.VolumeHost;
+import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
@@ -72,7 +76,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
     private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
-    /** Each is about 1 MiB. */
+    /** So much of a building's history is kept whatever its age. */
     private static final int HISTORY_MIB = 256;
 
     private static final int LEADER_WEIGHT = 1000;
@@ -95,6 +99,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final ListedPlaces places;
     private final DiskAlarms disks;
     private final SiteReach reach;
+    private final VolumeHost volumes;
     private final SiteRevocations siteRevocations = new SiteRevocations(this);
     private final SplittableRandom random;
     private final Set<String> onDisk;
@@ -139,6 +144,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
+        volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
         mark = new DiskMark(disk, loop, listener::fatal);
         alarms = new NodeAlarms(this, transport::certificateExpiries);
@@ -382,17 +388,21 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         String name = placement.getGroup();
         if (name.equals(Directories.CATALOG)) {
             loadByLoop[0]++;
+            Supplier<VolumeStore<AuditRecord>> audit =
+                    once(() -> new VolumeStore<>(name, new AuditFormat(), loop, volumes, () -> keepersOfVolumes(name)));
             return new Group(
                     placement,
                     loop,
                     shared,
                     random.nextLong(),
-                    () -> new Catalog(founding, loop, resources.background(), this));
+                    () -> new Catalog(founding, loop, resources.background(), this, audit.get()));
         }
         Loop own = leastLoadedLoop(placement);
         // Handing work to another thread costs more than it saves, unless that thread would be idle.
         Loop leaders = loadByLoop.length >= 2 * groupCount - 1 ? leastLoadedLoop(placement) : null;
         SplittableRandom seeds = random.split();
+        Supplier<BuildingRecords> records =
+                once(() -> new BuildingRecords(name, own, volumes, () -> keepersOfVolumes(name)));
         return new Group(
                 placement,
                 own,
@@ -410,10 +420,26 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                                         error -> contained(name, error)),
                                 new OtherHistories(name, own, transport, () -> historians(name)),
                                 own),
+                        records.get(),
                         own,
                         leaders,
                         resources.background(),
                         siteRevocations));
+    }
+
+    /** For one loop. A node that never holds a group keeps nothing for it. */
+    private static <T> Supplier<T> once(Supplier<T> make) {
+        List<T> made = new ArrayList<>(1);
+        return () -> {
+            if (made.isEmpty()) {
+                made.add(make.get());
+            }
+            return made.get(0);
+        };
+    }
+
+    private List<String> keepersOfVolumes(String group) {
+        return clusterVersion() >= VolumeHost.FIRST_VERSION ? historians(group) : List.of();
     }
 
     /** The holders, but for those that are dead and being removed, whom nobody should wait for. */

@@ -69,6 +69,7 @@ final class NodeAlarms {
     List<Alarm> of(BuildingPlan plan) {
         List<Alarm> alarms = new ArrayList<>(ofTheCluster(plan.getBuilding()));
         alarms.addAll(hosting.disks().of(plan.getBuilding()));
+        Stream.ofNullable(hosting.group(plan.getBuilding())).forEach(group -> alarms.addAll(group.conditions()));
         alarms.addAll(ofCertificates(
                 plan.getBuilding(),
                 Stream.concat(

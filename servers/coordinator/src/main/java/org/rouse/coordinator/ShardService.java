@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Retentions;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
@@ -23,25 +26,32 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
 import org.rouse.shard.clients.RecentDecisions;
+import org.rouse.site.Retention;
 
 /** A shard, as a group that answers clients' requests and the catalog's plans. */
 final class ShardService implements ReplicatedService {
     private static final long POLL_US = 10_000;
     private static final int MOST_POLLS = 1000;
     private static final int MOST_FILLED = 512;
+    private static final long RETENTION_SETTLES_US = 10_000_000;
 
     private final Shard shard;
     private final SharedHistory history;
+    private final BuildingRecords records;
     private final Pulse pulse;
     private final boolean hasOwnThread;
     private final SiteRevocations revocations;
     private final Loop loop;
     private final Executor background;
+    private long snapshotIndex;
+    private @Nullable Replica replica;
+    private volatile BuildingPlan keptBy = BuildingPlan.getDefaultInstance();
 
     /** {@code leadersLoop} is the one that the shard was given for its leader, if any. */
     ShardService(
             Shard shard,
             SharedHistory history,
+            BuildingRecords records,
             Loop loop,
             @Nullable Loop leadersLoop,
             Executor background,
@@ -50,6 +60,9 @@ final class ShardService implements ReplicatedService {
         pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         hasOwnThread = leadersLoop != null;
         this.history = history;
+        this.records = records;
+        shard.recordWith(records.recorder());
+        history.keep(Duration.ZERO, Integer.MAX_VALUE);
         this.shard = shard;
         this.loop = loop;
         this.background = background;
@@ -83,6 +96,18 @@ final class ShardService implements ReplicatedService {
                             request.getMostBytes(),
                             page -> reply.accept(
                                     ShardReply.newBuilder().setDecisions(page).build())));
+        } else if (request.hasAudit() || request.hasTrend()) {
+            shard.readOnly(
+                    request,
+                    reply,
+                    () -> records.answer(request, shard.committed().plan(), reply));
+        } else if (request.hasPointValues()) {
+            shard.readOnly(
+                    request,
+                    reply,
+                    () -> reply.accept(ShardReply.newBuilder()
+                            .setTrend(shard.pointValues())
+                            .build()));
         } else if (request.hasWatch()) {
             shard.request(request, answer -> fillGap(request, answer, reply));
         } else {
@@ -194,15 +219,63 @@ final class ShardService implements ReplicatedService {
     @Override
     public void startsEmpty() {
         history.clear();
+        records.startAt(0, shard::committed);
+    }
+
+    @Override
+    public void snapshotEndsAt(long index) {
+        snapshotIndex = index;
+    }
+
+    @Override
+    public void removed() {
+        records.leave();
+    }
+
+    /** Routine decisions go first, since nobody has to show those to a surveyor. */
+    @Override
+    public void giveUpSpace() {
+        if (!history.giveUpSpace()) {
+            records.giveUpSpace();
+        }
+    }
+
+    @Override
+    public List<Alarm> conditions() {
+        if (!history.fallsShort()) {
+            return List.of();
+        }
+        Retention retention = Retentions.of(keptBy);
+        return List.of(NodeAlarms.alarm(
+                "history-full",
+                keptBy.getBuilding(),
+                "its routine decisions nearly fill their " + retention.historyMib()
+                        + " MiB, and then go before they are " + retention.historyDays()
+                        + " days old; raise history_mib in site.yaml, or lower keep_history. The audit is kept apart",
+                loop.wallUs()));
+    }
+
+    /** Not while a log is replayed, since an earlier site may have kept less. */
+    private void followRetention(long term) {
+        BuildingPlan plan = shard.installedPlan();
+        if (plan.getVersion() != keptBy.getVersion() && replica != null && replica.isUnderWay(term)) {
+            keptBy = plan;
+            loop.after(RETENTION_SETTLES_US, () -> {
+                Retention retention = Retentions.of(shard.installedPlan());
+                records.keep(retention);
+                history.keep(Duration.ofDays(retention.historyDays()), retention.historyMib());
+            });
+        }
     }
 
     @Override
     public boolean isCopying() {
-        return history.isCopying();
+        return history.isCopying() || records.isCopying();
     }
 
     @Override
     public void attach(Replica member) {
+        replica = member;
         shard.attach(member);
     }
 
@@ -214,6 +287,8 @@ final class ShardService implements ReplicatedService {
     @Override
     public void apply(long index, long term, byte[] entry) {
         shard.apply(index, term, entry);
+        records.reached(index, shard.committed());
+        followRetention(term);
         revocations.learn(shard.barredTokens());
         history.add(shard.decisionsAfter(history.cursor()));
     }
@@ -221,12 +296,14 @@ final class ShardService implements ReplicatedService {
     @Override
     public Supplier<List<byte[]>> snapshot() {
         history.write();
-        return shard.snapshot();
+        records.reached(snapshotIndex, shard.committed());
+        return records.before(shard.snapshot());
     }
 
     @Override
     public void restore(List<byte[]> snapshot) {
         shard.restore(snapshot);
+        records.startAt(snapshotIndex, shard::committed);
         revocations.learn(shard.barredTokens());
         history.add(shard.decisionsAfter(history.cursor()));
     }

@@ -92,6 +92,11 @@ final class WatchedDisk implements Disk {
     }
 
     @Override
+    public byte[] read(String file, long offset, int length) throws IOException {
+        return disk.read(file, offset, length);
+    }
+
+    @Override
     public byte[] secure(String file) throws IOException {
         return disk.secure(file);
     }

@@ -6,9 +6,12 @@ import static org.rouse.coordinator.TestCluster.name;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
@@ -41,6 +44,12 @@ final class ClusterLife {
     /** Every commit since the founding that no forcing has lost. */
     private final List<Told> recorded = new ArrayList<>();
 
+    /** Every commit that the audit must have. Only the loss of the cluster takes any away, and a restore adds its backup's. */
+    private final Set<Told> audited = new HashSet<>();
+    /** A member that returns after a forcing may still have these in its audit. */
+    private final Set<String> forcedAway = new HashSet<>();
+
+    private Set<Told> auditedInBackup = Set.of();
     private List<BackupPiece> backup;
     private List<Told> backedUp = List.of();
     private int replicas;
@@ -56,6 +65,7 @@ final class ClusterLife {
         replicas = random.nextBoolean() ? 3 : 5;
         site = new TestOperator(replicas, replicas, BUILDINGS.size());
         cluster = site.cluster;
+        cluster.reason = "for the audit";
         IntStream.rangeClosed(1, replicas).forEach(members::add);
         site.restartWithSmallSizes(numbers(members));
         cluster.list(MOST_NODES, replicas);
@@ -156,6 +166,7 @@ final class ClusterLife {
             story.add("back up");
             backup = backUp(any(members));
             backedUp = List.copyOf(kept);
+            auditedInBackup = Set.copyOf(audited);
         } else {
             story.add("restore");
             restore(any(members));
@@ -182,6 +193,7 @@ final class ClusterLife {
         replicas = 5;
         founding++;
         recorded.clear();
+        audited.clear();
         members.clear();
         cluster.list(5, 5);
         members.addAll(List.of(1, 2, 3, 4));
@@ -217,6 +229,10 @@ final class ClusterLife {
                 missed.stream().filter(told -> forced.contains(told.building)).toList();
         kept.removeAll(lost);
         recorded.removeAll(lost);
+        lost.forEach(told -> {
+            audited.remove(told);
+            forcedAway.add(told.key);
+        });
         List<String> paused = BUILDINGS.stream().filter(forced::contains).toList();
         paused.forEach(
                 building -> assertThat(site.put(survivor, building, "never").getUnavailable())
@@ -233,6 +249,7 @@ final class ClusterLife {
         site.restore(via, backup);
         BUILDINGS.forEach(building -> site.resume(via, building));
         kept = new ArrayList<>(backedUp);
+        audited.addAll(auditedInBackup);
     }
 
     private void stop(int node) {
@@ -273,6 +290,7 @@ final class ClusterLife {
         }
         kept.addAll(all);
         recorded.addAll(all);
+        audited.addAll(all);
         return all;
     }
 
@@ -304,6 +322,14 @@ final class ClusterLife {
             assertThat(site.history(via, building, Recall.newBuilder()))
                     .as("the history of " + building)
                     .isEqualTo(keysOf(recorded, building));
+            assertThat(site.auditedCommits(via, building))
+                    .as("the audit of " + building)
+                    .filteredOn(key -> !forcedAway.contains(key))
+                    .isEqualTo(keysOf(
+                            audited.stream()
+                                    .sorted(Comparator.comparingLong(told -> told.decision.getProposedUs()))
+                                    .toList(),
+                            building));
         }
         assertThat(recorded).extracting(told -> told.decision.getTxn()).doesNotHaveDuplicates();
     }

@@ -58,6 +58,9 @@ final class TestCluster {
 
     int containedErrors;
 
+    /** It goes with each transaction, and so puts that in the audit. */
+    String reason = "";
+
     /** How much longer a message takes, by its sender and mailbox. */
     ToLongBiFunction<String, String> delayUs = (from, mailbox) -> 0;
 
@@ -271,7 +274,11 @@ final class TestCluster {
     }
 
     CompletableFuture<ShardReply> submit(int via, String building, String key, String lines) {
-        Submit.Builder submit = Submit.newBuilder().setKey(key).setLines(lines).setDeadlineMs(10_000);
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey(key)
+                .setLines(lines)
+                .setDeadlineMs(10_000)
+                .setWhy(reason);
         return send(via, building, ShardRequest.newBuilder().setSubmit(submit));
     }
 

@@ -11,8 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.AuditQuery;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.Recall;
@@ -165,6 +168,32 @@ final class TestOperator {
         } while (recall.getBefore() != 0);
         Collections.reverse(keys);
         return keys;
+    }
+
+    /** A building's whole audit, oldest first, in small pages. It waits for a leader that has it all. */
+    List<AuditRecord> audit(int via, String building) {
+        List<AuditRecord> records = new ArrayList<>();
+        AuditQuery.Builder query = AuditQuery.newBuilder().setLimit(50);
+        cluster.runUntil(
+                () -> {
+                    ShardReply reply = cluster.await(cluster.send(
+                            via, building, ShardRequest.newBuilder().setAudit(query)));
+                    if (!reply.hasAudit() || reply.getAudit().getIncomplete()) {
+                        return false;
+                    }
+                    records.addAll(reply.getAudit().getRecordsList());
+                    return query.setSinceUs(reply.getAudit().getNextUs()).getSinceUs() == 0;
+                },
+                60);
+        return records;
+    }
+
+    List<String> auditedCommits(int via, String building) {
+        return audit(via, building).stream()
+                .map(AuditRecord::getDecision)
+                .filter(decision -> decision.getOutcome() == Outcome.COMMITTED)
+                .map(Decision::getKey)
+                .toList();
     }
 
     String buildingOn(int... nodes) {

@@ -87,6 +87,7 @@ final class Applier {
     /** The first chunk is the unfinished large entry, if any. The others are the machine's. Any thread may encode it. */
     Supplier<Snapshot> snapshot(SnapshotHeader.Builder header) {
         ByteString unfinished = fragments;
+        machine.snapshotEndsAt(header.getLast().getIndex());
         Supplier<List<byte[]>> captured = machine.snapshot();
         header.addAllRejoined(rejoined.values()).setFence(fence).setOverridden(overridden);
         return () -> {
@@ -102,6 +103,7 @@ final class Applier {
         fragments = chunks.get(0);
         lastTerm = snapshot.header().getLast().getTerm();
         snapshot.header().getRejoinedList().forEach(record -> note(record, raft));
+        machine.snapshotEndsAt(snapshot.header().getLast().getIndex());
         fence = snapshot.header().getFence();
         snapshotBytes = snapshot.bytes();
         machine.restore(chunks.stream().skip(1).map(ByteString::toByteArray).toList());

@@ -52,6 +52,9 @@ public interface Replica {
         /** The member has no log, or has dropped it. Whatever the machine keeps beside the log may be of another past. */
         default void startsEmpty() {}
 
+        /** Comes just before each {@link #snapshot} and {@link #restore}, with the index of the snapshot's last entry. */
+        default void snapshotEndsAt(long index) {}
+
         /** This member leads, and has applied every entry of earlier terms. */
         void startedLeading(long term);
 

@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -18,6 +19,7 @@ import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.shard.recording.FactRecorder;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
@@ -38,6 +40,7 @@ final class Ledger implements ShardState.Listener {
     private long steadyUs;
     private long wallUs;
     private final SteadyClock clock;
+    private @Nullable FactRecorder recorder;
     private final UnreportedVotes unreported = new UnreportedVotes();
 
     Ledger(String building, Loop loop, ShardHost host) {
@@ -55,6 +58,11 @@ final class Ledger implements ShardState.Listener {
 
     KeyBook keys() {
         return keys;
+    }
+
+    void recordWith(FactRecorder newRecorder) {
+        recorder = newRecorder;
+        recorder.startAt(state, steadyUs, wallUs);
     }
 
     VisibilityReports visibility() {
@@ -86,12 +94,15 @@ final class Ledger implements ShardState.Listener {
 
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
+        if (recorder != null) {
+            recorder.beginEntry(steadyUs, wallUs, state);
+        }
         clock.follow(entry);
         unreported.follow(entry, clock.sinceUs(entry));
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);
-            state.apply(fact, entry.getFormat(), this);
+            applyOnRecord(fact, entry.getFormat());
             host.factApplied(state);
             if (fact.hasMending()) {
                 fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);
@@ -109,6 +120,16 @@ final class Ledger implements ShardState.Listener {
         host.heap().followed().use(building, state.copies().heapBytes());
         host.heap().answers().use(building, keys.bytes());
         indexer.poll();
+    }
+
+    private void applyOnRecord(Fact fact, int format) {
+        if (recorder != null) {
+            recorder.before(fact, state);
+        }
+        state.apply(fact, format, this);
+        if (recorder != null) {
+            recorder.after(fact, state);
+        }
     }
 
     /** An answer that this shard has itself given stands. */
@@ -147,6 +168,9 @@ final class Ledger implements ShardState.Listener {
         }
         recent.add(decided.getDecision());
         host.decided(decided.getDecision());
+        if (recorder != null) {
+            recorder.decided(decided, state);
+        }
     }
 
     Supplier<List<byte[]>> snapshot() {
@@ -185,6 +209,9 @@ final class Ledger implements ShardState.Listener {
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
         keys.forgetOld(steadyUs);
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
+        if (recorder != null) {
+            recordWith(recorder);
+        }
     }
 
     private void reach(int format, long newSteadyUs, long newWallUs) {

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ToGateway;
+import org.rouse.messages.proto.TrendPage;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
@@ -29,6 +30,8 @@ import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.StaleVote;
+import org.rouse.shard.recording.FactRecorder;
+import org.rouse.shard.recording.PointValues;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
 import org.rouse.shard.state.ShardState;
@@ -132,6 +135,21 @@ public final class Shard implements Replica.Machine {
 
     public BuildingPlan installedPlan() {
         return ledger.state().plan().source();
+    }
+
+    /** Only before the first entry or snapshot. */
+    public void recordWith(FactRecorder recorder) {
+        ledger.recordWith(recorder);
+    }
+
+    /** It must only be read. */
+    public ShardState committed() {
+        return ledger.state();
+    }
+
+    /** Every point that is observed now. */
+    public TrendPage pointValues() {
+        return PointValues.now(ledger.state(), ledger.clock().nowUs());
     }
 
     /** Why that version of the site is not installed here, if it has met an internal error. */

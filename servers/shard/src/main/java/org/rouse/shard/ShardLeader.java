@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -206,8 +207,10 @@ final class ShardLeader {
             return Warrants.REVOKED;
         }
         Mend order = request.getMend();
-        return (order.hasLoad() || order.hasLoadPage())
-                        && !release.isReadableAt(tenure.log().latestVersion(), order)
+        return (order.hasLoad() || order.hasLoadPage() || request.hasRestoreAudit())
+                        && !release.isReadableAt(
+                                tenure.log().latestVersion(),
+                                request.hasRestoreAudit() ? request.getRestoreAudit() : order)
                 ? Replies.unavailable(tenure.building() + " has yet to reach the backup's cluster version")
                 : null;
     }
@@ -344,6 +347,14 @@ final class ShardLeader {
                         firings.followPlan();
                         controls.followPlan();
                     }
+                }
+                case SHELVE -> health.shelve(request.getShelve(), reply);
+                case RESTORE_AUDIT -> {
+                    tenure.log().record(Fact.newBuilder().setAuditRestored(request.getRestoreAudit()));
+                    tenure.log()
+                            .afterCommit(() -> reply.accept(ShardReply.newBuilder()
+                                    .setAudit(AuditPage.getDefaultInstance())
+                                    .build()));
                 }
                 case RAISE -> {
                     tenure.quarantine().raise(request.getRaise());

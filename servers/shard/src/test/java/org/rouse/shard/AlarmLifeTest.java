@@ -156,7 +156,7 @@ class AlarmLifeTest {
     }
 
     @Test
-    void anAlarmWithANewerValueTakesTheCauseOverFromTheAcknowledgedOne() {
+    void aNewValueInTheSameMatchAddsToItsAlarmAndLeavesItAcknowledged() {
         campus.install("rule warm\nwhen\nrd a/co2 (\"v\", ?t > 10)\ndo\nalarm \"at\", ?t\nend");
         campus.pass(500);
         turnCause(Sort.ALARM_LINE);
@@ -164,7 +164,10 @@ class AlarmLifeTest {
         campus.gateway("a").sample("a/co2", 25);
         campus.pass(2_000);
 
-        assertThat(shown(Sort.ALARM_LINE)).extracting(Alarm::getText).containsExactly("at 25");
+        assertThat(shown(Sort.ALARM_LINE))
+                .singleElement()
+                .extracting(Alarm::getText, Alarm::getLatestText, Alarm::getCount, Alarm::hasAcknowledged)
+                .containsExactly("at 12", "at 25", 2L, true);
     }
 
     @Test

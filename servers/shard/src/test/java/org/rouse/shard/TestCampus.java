@@ -123,6 +123,12 @@ final class TestCampus implements ShardHost {
         logs.forEach((building, log) -> log.shard().install(plan(building, rules)));
     }
 
+    /** Installs a site without rules, whose plan for {@code a} also has all of this. */
+    void installWith(BuildingPlan.Builder more) {
+        version++;
+        log("a").shard().install(plan("a").toBuilder().mergeFrom(more.build()).build());
+    }
+
     /** Installs a site without rules, in which the device has another name in its building. */
     void rename(String device, String name) {
         version++;

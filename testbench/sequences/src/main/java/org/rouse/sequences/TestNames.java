@@ -25,6 +25,7 @@ import org.rouse.tuples.Value;
 final class TestNames {
     private static final List<String> ALARM_KINDS = List.of(
             "raised",
+            "limit",
             "blocked",
             "missed",
             "repeat",
@@ -175,6 +176,11 @@ final class TestNames {
 
     /** A subject that the kind never has would be absent whatever the rules did. */
     String alarmSubject(String kind, String name) {
+        if (kind.equals("limit")) {
+            Map<String, Set<String>> homes = new LinkedHashMap<>();
+            site.alarmLimits().forEach(limit -> index(homes, limit.name(), Names.building(limit.device())));
+            return named("limit alarm", name, homes);
+        }
         boolean isOfARule = RULE_ALARM_KINDS.contains(kind);
         if (isOfARule ? bags.contains(name) : Fitness.of(Value.of(kind)) != null && ruleHomes.containsKey(name)) {
             throw new IllegalArgumentException(

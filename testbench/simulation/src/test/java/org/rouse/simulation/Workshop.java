@@ -72,6 +72,10 @@ final class Workshop {
     private long clocksAheadUs;
 
     Workshop(Path folder) throws IOException {
+        this(folder, Sizes.DEFAULT);
+    }
+
+    Workshop(Path folder, Sizes sizes) throws IOException {
         Files.createDirectories(folder.resolve("site/rules"));
         Files.writeString(folder.resolve("site/gateways.csv"), "gateway,backup\nb1/gw,\nb2/gw,\n");
         Files.writeString(folder.resolve("site/devices.csv"), """
@@ -111,13 +115,7 @@ final class Workshop {
         Files.writeString(folder.resolve("scenario.yaml"), "seed: 1\nwarmup: 0s\nduration: 1s\n");
         scenario = ScenarioFolder.load(folder);
         campus = new SimulatedCampus(
-                clock,
-                scenario,
-                Protocol.WAKE_AWARE,
-                Sizes.DEFAULT,
-                recorder,
-                (device, number, held) -> {},
-                seen -> {});
+                clock, scenario, Protocol.WAKE_AWARE, sizes, recorder, (device, number, held) -> {}, seen -> {});
         for (String cell : GATEWAYS) {
             campus.cell(cell)
                     .overhear((frame, to) -> downlinkNonces.add(cell + " " + frame.source() + " " + frame.counter()));

@@ -30,6 +30,11 @@ public final class Maintenance {
 
     /** Writes a backup over this file, which stays open, and gives its size. One that is disturbed is tried again for half a minute. */
     public long backUp(SeekableByteChannel file) {
+        return backUp(file, () -> {});
+    }
+
+    /** The same, and runs the task if a leader had yet to copy some of the audit, which the backup then may lack. */
+    public long backUp(SeekableByteChannel file, Runnable ifAuditIsIncomplete) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("GET", "/v1/backup", TRY);
             try (InputStream in = Server.body(http)) {
@@ -37,6 +42,9 @@ public final class Maintenance {
                 // The JDK takes a broken connection for the body's end.
                 if (bytes != http.getContentLengthLong()) {
                     throw new IOException("the backup was cut short");
+                }
+                if ("incomplete".equals(http.getHeaderField("Rouse-Audit"))) {
+                    ifAuditIsIncomplete.run();
                 }
                 return bytes;
             }
@@ -48,7 +56,7 @@ public final class Maintenance {
         return restore(file, lacks -> {});
     }
 
-    /** The same, and tells what the backup is too old to hold. */
+    /** The same, and tells what the backup does not hold. */
     public List<Paused> restore(Path file, Consumer<List<String>> lacks) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);

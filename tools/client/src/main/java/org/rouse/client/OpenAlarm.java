@@ -1,7 +1,9 @@
 package org.rouse.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +24,13 @@ public record OpenAlarm(
         boolean unconfirmed,
         boolean acknowledged,
         @Nullable String acknowledgedBy,
-        @Nullable String acknowledgedAt) {
+        @Nullable String acknowledgedAt,
+        String severity,
+        @Nullable String route,
+        @Nullable String escalatedTo,
+        @Nullable String latestText,
+        @Nullable String raisedAt,
+        Status.@Nullable Shelving shelved) {
     public static final String LEADERLESS = "leaderless";
     public static final String OUT_OF_REACH = "out-of-reach";
 
@@ -30,13 +38,17 @@ public record OpenAlarm(
     private static final Set<String> WIDE_KINDS =
             Set.of(LEADERLESS, OUT_OF_REACH, "halted", "paused", "unserved", "radio", "unheard");
 
-    /** The order for a list that may be cut short: the widest, then those that nobody has acknowledged, and the newest first. */
+    private static final List<String> SEVERITIES = List.of("critical", "high", "medium", "low");
+
+    /** The order for a list that may be cut short: the widest, then those that nobody has acknowledged, the worst and the newest first. Shelved ones come last. */
     public static final Comparator<OpenAlarm> MOST_URGENT_FIRST = Comparator.comparing(
-                    (OpenAlarm alarm) -> !WIDE_KINDS.contains(alarm.kind))
+                    (OpenAlarm alarm) -> alarm.shelved != null)
+            .thenComparing(alarm -> !WIDE_KINDS.contains(alarm.kind))
             .thenComparing(OpenAlarm::acknowledged)
+            .thenComparing(alarm -> SEVERITIES.indexOf(alarm.severity))
             .thenComparing(OpenAlarm::since, Comparator.nullsFirst(Comparator.<String>reverseOrder()));
 
-    /** One whose cause lasts, and that nobody has acknowledged. */
+    /** A critical one for every route, whose cause lasts, and that nobody has acknowledged. */
     public OpenAlarm(
             @Nullable String id,
             String building,
@@ -45,7 +57,26 @@ public record OpenAlarm(
             String text,
             @Nullable String since,
             long count) {
-        this(id, building, kind, subject, text, since, count, id == null, true, false, false, null, null);
+        this(
+                id,
+                building,
+                kind,
+                subject,
+                text,
+                since,
+                count,
+                id == null,
+                true,
+                false,
+                false,
+                null,
+                null,
+                SEVERITIES.get(0),
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** By what makes an alarm the same one at a later look. A cell that spans buildings is one alarm, acknowledged if it is in any. */
@@ -90,13 +121,32 @@ public record OpenAlarm(
                         alarm.unconfirmed(),
                         alarm.acknowledged(),
                         alarm.acknowledgedBy(),
-                        alarm.acknowledgedAt()));
+                        alarm.acknowledgedAt(),
+                        Objects.requireNonNullElse(alarm.severity(), "high"),
+                        alarm.route(),
+                        alarm.escalatedTo(),
+                        alarm.latestText(),
+                        alarm.raisedAt(),
+                        alarm.shelved()));
+    }
+
+    /** {@code active}, {@code acknowledged}, {@code returned} or {@code shelved}. */
+    @JsonProperty
+    public String state() {
+        return shelved != null ? "shelved" : acknowledged ? "acknowledged" : active ? "active" : "returned";
+    }
+
+    /** One that has no route stands for alarms that cannot be seen, and so takes them all. */
+    public boolean takes(String wanted) {
+        return route == null || route.equalsIgnoreCase(wanted) || wanted.equalsIgnoreCase(escalatedTo);
     }
 
     /** The text, and what has become of the alarm, for a person to read. */
     public String story() {
         return text
+                + (latestText == null ? "" : " (latest: " + latestText + ")")
                 + (count > 1 ? " (raised " + count + " times)" : "")
+                + (escalatedTo == null ? "" : " (escalated to " + escalatedTo + ")")
                 + (unconfirmed ? " (unconfirmed since a change of leader)" : "")
                 + (acknowledged
                         ? " (acknowledged by " + acknowledgedBy + " at " + acknowledgedAt + "; its cause lasts)"

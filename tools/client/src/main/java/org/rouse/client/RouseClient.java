@@ -215,7 +215,7 @@ public final class RouseClient {
         return callPatiently("GET", "/v1/actions?" + recall(name, since, until, limit), null, Actions.class);
     }
 
-    private static String recall(String name, Instant since, @Nullable Instant until, int limit) {
+    static String recall(String name, Instant since, @Nullable Instant until, int limit) {
         return "limit=" + limit + parameter("&name=", name.isEmpty() ? null : name) + "&since=" + since
                 + (until == null ? "" : "&until=" + until);
     }
@@ -234,6 +234,19 @@ public final class RouseClient {
 
     public void acknowledge(String building, String alarm) {
         change("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
+    }
+
+    /** Keeps the alarms of this one's kind and subject from calling anybody for a time. It needs a reason; see {@link #because}. */
+    public void shelve(String building, String alarm, Duration time) {
+        callPatiently(
+                "POST",
+                "/v1/alarms/shelve",
+                Map.of("building", building, "id", alarm, "for_ms", time.toMillis()),
+                Object.class);
+    }
+
+    public void unshelve(String building, String alarm) {
+        change("POST", "/v1/alarms/unshelve", Map.of("building", building, "id", alarm), Object.class);
     }
 
     /** Has overridden wired equipment written what is commanded. False if it was not overridden. Its health shows whether that worked. */
@@ -295,6 +308,9 @@ public final class RouseClient {
         order.putAll(value == null ? Map.of("reset", true) : Map.of("value", value));
         order.putAll(except == null ? Map.of() : Map.of("except", except));
         return call("POST", "/v1/settings", order, TRY, Duration.ZERO, Answer.class);
+}
+    public Records records() {
+        return new Records(this);
     }
 
     public Maintenance maintenance() {

@@ -1,8 +1,11 @@
 package org.rouse.client;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +36,16 @@ public record Status(
                 .distinct()
                 .filter(name -> !hidden.contains(name))
                 .toList();
+    }
+
+    /** The site's, or UTC if no building has said. */
+    public ZoneId zone() {
+        return buildings.stream()
+                .map(Building::timeZone)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(ZoneId::of)
+                .orElse(ZoneOffset.UTC);
     }
 
     /** Whether no other coordinator could have more to say. */
@@ -121,13 +134,28 @@ public record Status(
             @Nullable Map<String, Integer> health,
             @Nullable Map<String, String> gatewayReleases,
             @Nullable Map<String, Integer> radioVersions,
-            List<Alarm> alarms) {}
+            @Nullable String timeZone,
+            List<Alarm> alarms,
+            List<Shelving> shelvings,
+            List<String> routes) {}
+
+    /** The alarms of one kind and subject call nobody for a while. The id is that of the one which was shelved. */
+    public record Shelving(
+            String id,
+            String kind,
+            String subject,
+            String by,
+            String why,
+            @Nullable String until) {}
 
     /**
      * Something that needs a person. One that {@code clearsItself} has no {@code id} while the cluster is being upgraded.
      *
      * @param active whether its cause lasts; release 0.3.0 does not say
      * @param unconfirmed an earlier leader noticed it, and the present one cannot tell yet whether it lasts
+     * @param escalatedTo the route that it has also gone to, since nobody acknowledged it in time
+     * @param latestText what its rule last gave in the same match, if that is another text
+     * @param raisedAt when its cause last began
      */
     public record Alarm(
             String kind,
@@ -141,5 +169,11 @@ public record Status(
             boolean unconfirmed,
             boolean acknowledged,
             @Nullable String acknowledgedBy,
-            @Nullable String acknowledgedAt) {}
+            @Nullable String acknowledgedAt,
+            @Nullable String severity,
+            @Nullable String route,
+            @Nullable String escalatedTo,
+            @Nullable String latestText,
+            @Nullable String raisedAt,
+            @Nullable Shelving shelved) {}
 }

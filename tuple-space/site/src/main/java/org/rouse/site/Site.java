@@ -26,6 +26,9 @@ public final class Site {
     private final List<Interlock> interlocks;
     private final Set<String> needingVersion4;
     private final ZoneId timeZone;
+    private final Retention retention;
+    private final List<AlarmLimit> alarmLimits;
+    private final List<AlarmPolicy> alarmPolicies;
     private final SiteMap siteMap;
     private final Map<String, Residence> residences;
     private final List<Mistake> warnings;
@@ -40,6 +43,8 @@ public final class Site {
             List<Interlock> interlocks,
             Set<String> needingVersion4,
             ZoneId timeZone,
+            Retention retention,
+            AlarmTable alarms,
             Map<String, Residence> residences,
             List<Mistake> warnings) {
         this.gateways = List.copyOf(gateways);
@@ -49,6 +54,9 @@ public final class Site {
         this.interlocks = List.copyOf(interlocks);
         this.needingVersion4 = Set.copyOf(needingVersion4);
         this.timeZone = timeZone;
+        this.retention = retention;
+        alarmLimits = alarms.limits();
+        alarmPolicies = alarms.policies();
         siteMap = new StatedSites(residences, bags.stream().map(StoreBag::name).collect(Collectors.toSet()));
         this.residences = Collections.unmodifiableMap(residences);
         this.warnings = List.copyOf(warnings);
@@ -130,6 +138,19 @@ public final class Site {
 
     public SiteMap siteMap() {
         return siteMap;
+    }
+
+    public List<AlarmLimit> alarmLimits() {
+        return alarmLimits;
+    }
+
+    /** For each of an alarm's severity, route and escalation, the first that fits and says anything counts. */
+    public List<AlarmPolicy> alarmPolicies() {
+        return alarmPolicies;
+    }
+
+    public Retention retention() {
+        return retention;
     }
 
     public ZoneId timeZone() {

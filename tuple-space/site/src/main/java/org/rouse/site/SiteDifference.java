@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Derivation;
@@ -20,6 +21,7 @@ import org.rouse.rules.Setting;
  *
  * @param moves the buildings that will be kept elsewhere, each with where
  * @param timeZone the new one, if it differs
+ * @param retention likewise
  * @param withoutEffect the edits that change nothing on a running cluster, each with the reason
  */
 public record SiteDifference(
@@ -29,8 +31,11 @@ public record SiteDifference(
         Changes settings,
         Changes rules,
         Changes interlocks,
+        Changes limitAlarms,
+        Changes alarmPolicies,
         List<String> moves,
         @Nullable String timeZone,
+        @Nullable Retention retention,
         List<String> withoutEffect) {
     /** The names of one kind of thing. */
     public record Changes(List<String> added, List<String> changed, List<String> removed) {}
@@ -44,10 +49,18 @@ public record SiteDifference(
                 changes(before, after, site -> bags(site, Setting.class::isInstance), StoreBag::name, bag -> bag),
                 changes(before, after, SiteDifference::meanings, Meaning::name, meaning -> meaning),
                 changes(before, after, Site::interlocks, Interlock::name, interlock -> interlock),
+                changes(before, after, Site::alarmLimits, AlarmLimit::name, limit -> limit),
+                changes(
+                        before,
+                        after,
+                        SiteDifference::policiesInOrder,
+                        pair -> pair.getKey().name(),
+                        pair -> pair),
                 before == null ? List.of() : moves(before, after),
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null
                         : after.timeZone().getId(),
+                before == null || before.retention().equals(after.retention()) ? null : after.retention(),
                 withoutEffect);
     }
 
@@ -72,6 +85,15 @@ public record SiteDifference(
 
     private static List<StoreBag> bags(Site site, Predicate<@Nullable Derivation> kind) {
         return site.bags().stream().filter(bag -> kind.test(bag.derivation())).toList();
+    }
+
+    /** Each with the name of the one before it, since their order matters. */
+    private static List<Map.Entry<AlarmPolicy, String>> policiesInOrder(Site site) {
+        List<AlarmPolicy> all = site.alarmPolicies();
+        return IntStream.range(0, all.size())
+                .mapToObj(at ->
+                        Map.entry(all.get(at), at == 0 ? "" : all.get(at - 1).name()))
+                .toList();
     }
 
     private static List<String> moves(Site before, Site after) {

@@ -18,6 +18,7 @@ public record SiteFiles(SortedMap<String, String> files) {
     public static final String DEVICES = "devices.csv";
     public static final String POINTS = "points.csv";
     public static final String BUILDINGS = "buildings.csv";
+    public static final String ALARMS = "alarms.csv";
     public static final String SETTINGS = "site.yaml";
     public static final long MOST_BYTES = 256L << 20;
 

@@ -33,6 +33,8 @@ final class SiteFolder {
             SiteFiles.BUILDINGS,
             SiteFiles.SETTINGS,
             SiteFiles.SETTINGS,
+            SiteFiles.ALARMS,
+            SiteFiles.ALARMS,
             "site.yml",
             SiteFiles.SETTINGS);
     /** Hidden files, editors' and file managers' leavings, notes, tests, and what has been set aside by its name. */
@@ -76,6 +78,9 @@ final class SiteFolder {
         }
         if (LOOKS_LIKE_RULES.matcher(lower).matches()) {
             return "rules are read only from rules/NAME.rules; move or rename this file, or end its name in .off to set it aside";
+        }
+        if (lower.matches("alarm\\.csv|alarms?\\.csv\\.(txt|csv)")) {
+            return "alarms are read only from alarms.csv; rename this file, or end its name in .off to set it aside";
         }
         if (lower.matches("building\\.csv|buildings?\\.csv\\.(txt|csv)")) {
             return "where buildings are kept is read only from buildings.csv; rename this file, or end its name in .off to set it aside";

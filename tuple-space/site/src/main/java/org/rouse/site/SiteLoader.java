@@ -58,7 +58,8 @@ public final class SiteLoader {
                 warnings.add(file, 0, "this file is empty, so any rules that it had are removed");
             }
         });
-        ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
+        SiteSettings settings = new SiteSettings(files, mistakes);
+        ZoneId timeZone = settings.timeZone();
         Inventory inventory = new Inventory(files, mistakes, warnings);
         BuildingTable buildings = new BuildingTable(files, mistakes, warnings);
         RuleBook book = new RuleBook(
@@ -70,6 +71,7 @@ public final class SiteLoader {
                 mistakes,
                 warnings);
         buildings.checkAgainst(inventory.devices(), book.bags());
+        AlarmTable alarms = new AlarmTable(files, inventory, book.rules(), mistakes);
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }
@@ -81,6 +83,8 @@ public final class SiteLoader {
                 book.interlocks(),
                 book.needingVersion4(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
+                settings.retention(),
+                alarms,
                 buildings.residences(),
                 warnings.inOrder());
     }

@@ -9,41 +9,65 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 
 /** Reads site.yaml. */
 final class SiteSettings {
-    private static final String TIME_ZONE = "time_zone";
+    private static final Pattern DAYS_OR_YEARS = Pattern.compile("(?i)([1-9]\\d{0,4}) ?(d|days?|y|years?)");
+    private static final int MOST_DAYS = 36_525;
+    private static final int LEAST_HISTORY_MIB = 8;
+    private static final int MOST_HISTORY_MIB = 65_536;
 
-    private SiteSettings() {}
+    private final Map<String, Consumer<String>> readers = new TreeMap<>();
+    private @Nullable ZoneId timeZone;
+    private int auditDays = Retention.USUAL.auditDays();
+    private int trendDays = Retention.USUAL.trendDays();
+    private int historyDays = Retention.USUAL.historyDays();
+    private int historyMib = Retention.USUAL.historyMib();
 
-    /** Null unless one is set. */
-    static @Nullable ZoneId timeZone(SiteFiles files, SiteFindings mistakes) {
+    SiteSettings(SiteFiles files, SiteFindings mistakes) {
+        readers.put("time_zone", value -> timeZone = zone(value));
+        readers.put("keep_audit", value -> auditDays = days(value));
+        readers.put("keep_trends", value -> trendDays = days(value));
+        readers.put("keep_history", value -> historyDays = days(value));
+        readers.put("history_mib", value -> historyMib = mib(value));
         String text = files.files().get(SETTINGS);
         if (text == null) {
-            return null;
+            return;
         }
         try (JsonParser yaml = new YAMLFactory().createParser(text)) {
             yaml.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
-            return timeZone(yaml, mistakes);
+            read(yaml, mistakes);
         } catch (JsonProcessingException e) {
             int line = e.getLocation() == null ? 0 : Math.max(0, e.getLocation().getLineNr());
             mistakes.add(SETTINGS, line, "this is not valid YAML: " + Names.quoted(e.getOriginalMessage()));
         } catch (IOException e) {
             mistakes.add(SiteFiles.unreadable(SETTINGS, e));
         }
-        return null;
     }
 
-    private static @Nullable ZoneId timeZone(JsonParser yaml, SiteFindings mistakes) throws IOException {
-        ZoneId zone = null;
+    /** Null unless one is set. */
+    @Nullable
+    ZoneId timeZone() {
+        return timeZone;
+    }
+
+    Retention retention() {
+        return new Retention(auditDays, trendDays, historyDays, historyMib);
+    }
+
+    private void read(JsonParser yaml, SiteFindings mistakes) throws IOException {
         JsonToken first = yaml.nextToken();
         if (first != null && first != JsonToken.START_OBJECT && !yaml.getText().isEmpty()) {
             mistakes.add(SETTINGS, lineOf(yaml), "expected settings such as \"time_zone: Europe/London\"");
-            return zone;
+            return;
         }
         while (yaml.nextToken() == JsonToken.FIELD_NAME) {
             String key = yaml.currentName();
@@ -51,24 +75,50 @@ final class SiteSettings {
             yaml.nextToken();
             String value = yaml.getText();
             yaml.skipChildren();
-            if (!Header.letters(key).equals(Header.letters(TIME_ZONE))) {
-                mistakes.add(
-                        SETTINGS,
-                        line,
-                        "there is no setting " + Names.quoted(key) + Names.suggestion(key, List.of(TIME_ZONE)));
-                continue;
-            }
             try {
-                zone = ZoneId.of(value);
-            } catch (DateTimeException e) {
-                mistakes.add(
-                        SETTINGS,
-                        line,
-                        Names.quoted(value) + " is not a time zone such as Europe/London"
-                                + Names.suggestion(value, new TreeSet<>(ZoneId.getAvailableZoneIds())));
+                readers.entrySet().stream()
+                        .filter(reader -> Header.letters(reader.getKey()).equals(Header.letters(key)))
+                        .findFirst()
+                        .orElseThrow(() -> new BadCell(
+                                "there is no setting " + Names.quoted(key) + Names.suggestion(key, readers.keySet())))
+                        .getValue()
+                        .accept(value);
+            } catch (BadCell bad) {
+                mistakes.add(SETTINGS, line, String.valueOf(bad.getMessage()));
             }
         }
-        return zone;
+    }
+
+    private static ZoneId zone(String value) {
+        try {
+            return ZoneId.of(value);
+        } catch (DateTimeException e) {
+            throw new BadCell(Names.quoted(value) + " is not a time zone such as Europe/London"
+                    + Names.suggestion(value, new TreeSet<>(ZoneId.getAvailableZoneIds())));
+        }
+    }
+
+    /** There is no unit "m", which a reader could take for months and Rouse for minutes. */
+    private static int days(String value) {
+        Matcher parts = DAYS_OR_YEARS.matcher(value);
+        if (parts.matches()) {
+            int count = Integer.parseInt(parts.group(1));
+            int days = Character.toLowerCase(parts.group(2).charAt(0)) == 'y' ? count * 365 + (count + 3) / 4 : count;
+            if (days <= MOST_DAYS) {
+                return days;
+            }
+        }
+        throw new BadCell(Names.quoted(value)
+                + " is not a number of whole days or years from 1d to 100y; write one such as 400d or 6y");
+    }
+
+    private static int mib(String value) {
+        int mib = value.matches("\\d{1,6}") ? Integer.parseInt(value) : 0;
+        if (mib < LEAST_HISTORY_MIB || mib > MOST_HISTORY_MIB) {
+            throw new BadCell(Names.quoted(value) + " is not a whole number of MiB from " + LEAST_HISTORY_MIB + " to "
+                    + MOST_HISTORY_MIB);
+        }
+        return mib;
     }
 
     private static int lineOf(JsonParser yaml) {

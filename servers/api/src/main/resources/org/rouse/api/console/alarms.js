@@ -72,6 +72,8 @@ function button(alarm, {buildings}) {
 
 const story = alarm => [
   alarm.text,
+  alarm.latest_text && note(`Latest: ${alarm.latest_text}`),
+  alarm.shelved && note(`Shelved by ${alarm.shelved.by} until ${dateAndTime(alarm.shelved.until)}: ${alarm.shelved.why}`),
   alarm.unconfirmed && note('Unconfirmed since a change of leader.'),
   alarm.acknowledged && note(`Acknowledged by ${alarm.acknowledged_by}, ${dateAndTime(alarm.acknowledged_at)}. Its cause lasts.`),
 ];

@@ -9,28 +9,42 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.audit.AuditSearch;
+import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.CatalogFact;
+import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogSnapshot;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.coordinator.volumes.VolumeStore;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
 import org.rouse.replication.StoredCopy;
+import org.rouse.shard.recording.AuditRecorder;
 
 /** One member of the catalog: the replicated state, and while it leads, a {@link CatalogLeader} for that term. */
 public final class Catalog implements ReplicatedService {
     private final Loop loop;
     private final Executor background;
     private final CatalogHost host;
+    /** The catalog has no epochs and no steady clock, so its few records never expire. */
+    private final VolumeStore<AuditRecord> audit;
+
+    private final AuditRecorder recorder;
+    private long snapshotIndex;
     private CatalogState state;
     private boolean overridden;
     private @Nullable Replica replica;
     private @Nullable CatalogLeader leader;
 
-    public Catalog(Directory founding, Loop loop, Executor background, CatalogHost host) {
+    public Catalog(
+            Directory founding, Loop loop, Executor background, CatalogHost host, VolumeStore<AuditRecord> audit) {
+        this.audit = audit;
+        recorder = new AuditRecorder("", audit::add);
         this.loop = loop;
         this.background = background;
         this.host = host;
@@ -69,6 +83,10 @@ public final class Catalog implements ReplicatedService {
             CatalogFact fact = CatalogFact.parseFrom(entry);
             host.release().requireReadable(fact.getFormat(), "the catalog");
             state.apply(fact);
+            if (fact.hasAction()) {
+                recorder.acted(fact.getAction());
+            }
+            audit.reached(0, index, 0);
             overridden = false;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("entry " + index + " of the catalog's log cannot be read", e);
@@ -82,7 +100,8 @@ public final class Catalog implements ReplicatedService {
     @Override
     public Supplier<List<byte[]>> snapshot() {
         var captured = state.snapshot();
-        return () -> List.of(captured.toByteArray());
+        audit.reached(0, snapshotIndex, 0);
+        return audit.before(() -> List.of(captured.toByteArray()));
     }
 
     @Override
@@ -92,11 +111,32 @@ public final class Catalog implements ReplicatedService {
                     snapshot.stream().map(ByteString::copyFrom).toList()));
             host.release().requireReadable(image.getFormat(), "the catalog");
             state = new CatalogState(image);
+            audit.startAt(0, snapshotIndex, 0, () -> recorder.recall(state::actions));
             overridden = false;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the catalog's snapshot cannot be read", e);
         }
         host.offered(state.directory());
+    }
+
+    @Override
+    public void snapshotEndsAt(long index) {
+        snapshotIndex = index;
+    }
+
+    @Override
+    public void startsEmpty() {
+        audit.startAt(0, 0, 0, () -> {});
+    }
+
+    @Override
+    public void removed() {
+        audit.leave();
+    }
+
+    @Override
+    public boolean isCopying() {
+        return audit.isCopying();
     }
 
     @Override
@@ -133,6 +173,18 @@ public final class Catalog implements ReplicatedService {
 
     @Override
     public void answer(Question question, Consumer<Result> result) {
+        if (question.getCatalog().hasAudit()) {
+            audit.read(
+                    all -> CatalogLeader.reply(CatalogReply.newBuilder()
+                            .setAudit(
+                                    AuditSearch.page(all, question.getCatalog().getAudit()))),
+                    found -> result.accept(
+                            found != null
+                                    ? found
+                                    : LeaderCaller.unavailable(
+                                            "the catalog's leader could not read its audit; ask again")));
+            return;
+        }
         CatalogLeader leading = Objects.requireNonNull(leader);
         leading.errors.guard(result, () -> leading.answer(question.getCatalog(), result));
     }

@@ -159,7 +159,8 @@ final class CatalogLeader {
                 change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator(), this::isUp), result);
             case SET_REPLICAS ->
                 change(request, d -> Directories.withReplicas(d, request.getSetReplicas(), this::isUp), result);
-            case KIND_NOT_SET -> result.accept(mistakes(List.of("the catalog's leader does not know this request")));
+            case AUDIT, KIND_NOT_SET ->
+                result.accept(mistakes(List.of("the catalog's leader does not know this request")));
         }
     }
 

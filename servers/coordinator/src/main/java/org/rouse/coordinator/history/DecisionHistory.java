@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -40,12 +41,16 @@ public final class DecisionHistory {
 
     private static final int FILES_A_PAGE = 4;
     private static final int MOST_PACKING = 16;
+    private static final double WARNING_SHARE = 0.8;
+    private static final long CRAMPED_FOR_US = 600_000_000;
 
     private final String prefix;
     private final Loop loop;
     private final Disk disk;
     private final Executor background;
-    private final long mostBytes;
+    /** A history up to this size is kept whatever its age. */
+    private final long agelessBytes;
+
     private final Consumer<Throwable> onError;
     /** With their sizes, since each restart, gap and failed sync ends a file early. */
     private final TreeMap<Long, Long> files = new TreeMap<>();
@@ -61,6 +66,11 @@ public final class DecisionHistory {
     private Decisions.Builder unwritten = Decisions.newBuilder();
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
+    private long mostBytes;
+    private long keepUs;
+    private long crampedUntilUs = Long.MIN_VALUE;
+    private boolean isDatingOldest;
+    private volatile boolean fallsShort;
     private int filling;
     private long lastAppended;
     private long file;
@@ -74,7 +84,8 @@ public final class DecisionHistory {
         this.loop = loop;
         this.disk = disk;
         this.background = background;
-        this.mostBytes = (long) mostMib << 20;
+        agelessBytes = (long) mostMib << 20;
+        mostBytes = agelessBytes;
         try {
             for (String name : disk.list()) {
                 if (name.startsWith(prefix)) {
@@ -92,6 +103,27 @@ public final class DecisionHistory {
     /** The number of the newest decision that it has been given. */
     long cursor() {
         return unwritten.getCursor();
+    }
+
+    /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
+    void keep(Duration time, int mostMib) {
+        keepUs = time.toSeconds() * 1_000_000;
+        mostBytes = (long) mostMib << 20;
+        dropOldest();
+    }
+
+    /** Whether it is near its size, or at it, with nothing older than it is meant to keep. Any thread may ask. */
+    boolean fallsShort() {
+        return fallsShort;
+    }
+
+    /** Deletes the oldest tenth. False if it had nothing to give up. */
+    boolean giveUpSpace() {
+        crampedUntilUs = loop.nowUs() + CRAMPED_FOR_US;
+        List<Long> oldest =
+                files.keySet().stream().limit((files.size() + 8) / 10).toList();
+        oldest.forEach(this::delete);
+        return !oldest.isEmpty();
     }
 
     void add(Decisions decisions) {
@@ -235,7 +267,7 @@ public final class DecisionHistory {
 
     /** Whether decisions older than all that it has would be kept. */
     boolean hasRoom() {
-        return keptBytes() + FILE_BYTES <= mostBytes;
+        return keptBytes() + FILE_BYTES <= mostBytes && loop.nowUs() >= crampedUntilUs;
     }
 
     /** Packs a block on another thread. */
@@ -300,6 +332,36 @@ public final class DecisionHistory {
             bytes -= weightBytes(files.firstEntry());
             delete(files.firstKey());
         }
+        expire();
+    }
+
+    /** The age of the oldest file is read on another thread. One that cannot be read counts as old. */
+    private void expire() {
+        if (keptBytes() <= Math.min((double) agelessBytes, WARNING_SHARE * mostBytes) || keepUs == 0) {
+            fallsShort = false;
+            return;
+        }
+        if (isDatingOldest) {
+            return;
+        }
+        isDatingOldest = true;
+        long oldest = files.firstKey();
+        Map<Long, HistoryBlock> known = outlines;
+        background.execute(() -> {
+            long latestUs = Optional.ofNullable(known.get(oldest))
+                    .or(() -> outline(blocks(oldest)))
+                    .map(HistoryBlock::getLatestUs)
+                    .orElse(0L);
+            loop.execute(() -> {
+                isDatingOldest = false;
+                if (loop.wallUs() - latestUs > keepUs && files.containsKey(oldest) && oldest != file) {
+                    delete(oldest);
+                    expire();
+                } else {
+                    fallsShort = keptBytes() > WARNING_SHARE * mostBytes;
+                }
+            });
+        });
     }
 
     private long keptBytes() {

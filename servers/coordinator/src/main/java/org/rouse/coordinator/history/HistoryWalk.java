@@ -9,12 +9,9 @@ import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
 import org.rouse.messages.Figures;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
-import org.rouse.rules.Names;
-import org.rouse.shard.interlock.InterlockJudge;
 
 /**
  * One page of a walk back through a member's decisions, which stops at the first that the member lacks. A decision that
@@ -143,21 +140,6 @@ final class HistoryWalk {
         if (atUs < recall.getSinceUs() || isTooNew(recall, atUs)) {
             return false;
         }
-        String name = recall.getName();
-        return name.isEmpty()
-                || Names.standsFor(name, decision.getRule())
-                || name.equals(decision.getKey())
-                || name.equals(decision.getBy())
-                || (decision.hasFollows()
-                        && name.equals(Protos.text(decision.getFollows().getTxn())))
-                || InterlockJudge.wasRefusedBy(name, decision)
-                || isIn(decision.getBag(), name)
-                || decision.getOpsList().stream()
-                        .anyMatch(op -> isIn(op.getBag(), name) || Names.standsFor(name, op.getOwner()))
-                || name.equals(Protos.text(decision.getTxn()));
-    }
-
-    private static boolean isIn(String bag, String zone) {
-        return bag.startsWith(zone) && (bag.length() == zone.length() || bag.charAt(zone.length()) == '/');
+        return Concerns.of(decision, recall.getName());
     }
 }

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.history;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,5 +102,20 @@ public final class SharedHistory {
         return page.setMissed(matters ? stretch.getReached() - 1 - held : 0)
                 .setCursor(held == 0 ? 0 : held + 1)
                 .build();
+    }
+
+    /** Lets the history grow to this size, for the sake of decisions up to this age. */
+    public void keep(Duration time, int mostMib) {
+        own.keep(time, mostMib);
+    }
+
+    /** Whether its size is about to cut that time short, or does. Any thread may ask. */
+    public boolean fallsShort() {
+        return own.fallsShort();
+    }
+
+    /** Deletes some of the oldest. False if there is no more to give up. */
+    public boolean giveUpSpace() {
+        return own.giveUpSpace();
     }
 }

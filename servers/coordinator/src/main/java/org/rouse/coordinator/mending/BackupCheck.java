@@ -56,6 +56,10 @@ final class BackupCheck {
     }
 
     void add(StorePage page) {
+        if (AuditBackups.isAudit(page)) {
+            var unused = AuditBackups.records(page);
+            return;
+        }
         if (page.getNumber() == 0) {
             keep(page.getBuilding());
         }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -24,6 +25,7 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.plans.DepartedUnits;
+import org.rouse.coordinator.volumes.VolumeHost;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
@@ -39,8 +41,6 @@ import org.rouse.site.SiteFiles;
 
 /** Takes a backup of a running cluster, and restores one. */
 public final class Backups {
-    /** A large store can cost its shard a leader, and a page is safe to send again. */
-    private static final int MOST_TRIES = 10;
 
     private final Coordinator coordinator;
 
@@ -68,6 +68,7 @@ public final class Backups {
                 throw new UnavailableException("this node has yet to catch up with the site; ask again");
             }
             Backup.Builder backup = Backup.newBuilder().setTakenWallUs(wallUs).setSiteVersion(version);
+            AtomicInteger chosen = new AtomicInteger();
             return coordinator
                     .source(version)
                     .thenCompose(files -> {
@@ -80,8 +81,9 @@ public final class Backups {
                     })
                     .thenCompose(
                             wanted -> new Imaging(new Shards(coordinator, coordinator.buildings())).imagesOf(wanted))
-                    .thenCompose(images ->
-                            formatOf(images.values()).thenAccept(format::accept).thenApply(told -> images))
+                    .thenCompose(images -> formatOf(images.values())
+                            .thenAccept(format.andThen(chosen::set)::accept)
+                            .thenApply(told -> images))
                     .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
@@ -98,6 +100,12 @@ public final class Backups {
                                 .toList();
                         return Shards.all(former, building -> remainsOf(building, pages));
                     })
+                    .thenCompose(former -> chosen.get() < VolumeHost.FIRST_VERSION
+                            ? CompletableFuture.completedFuture(former)
+                            : new AuditBackups(coordinator)
+                                    .save(pages)
+                                    .thenApply(backup::addAllAuditLacking)
+                                    .thenApply(saved -> former))
                     .thenApply(former -> backup.addAllFormerBuildings(former.values().stream()
                                     .flatMap(Optional::stream)
                                     .toList())
@@ -188,8 +196,7 @@ public final class Backups {
                                 building -> insist(
                                         building,
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
-                                        paused,
-                                        MOST_TRIES)))
+                                        paused)))
                         .thenCompose(loaded -> resumeFormer(loaded, former, who))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
     }
@@ -212,7 +219,7 @@ public final class Backups {
         return Shards.all(
                         former.stream().filter(loaded::containsKey).toList(),
                         building ->
-                                insist(building, Mend.newBuilder().setBy(who).setResume(true), loaded, MOST_TRIES))
+                                insist(building, Mend.newBuilder().setBy(who).setResume(true), loaded))
                 .thenApply(resumed -> others);
     }
 
@@ -247,8 +254,7 @@ public final class Backups {
                         Mend.newBuilder()
                                 .setOweLoad(owes.test(
                                         requireNonNull(paused.get(building)).getPause())),
-                        paused,
-                        MOST_TRIES));
+                        paused));
     }
 
     /** A mistake says that nothing has changed. */
@@ -258,7 +264,7 @@ public final class Backups {
                 : failure;
     }
 
-    /** What a backup of a release before 0.3.0 does not hold. */
+    /** What a backup of a release before 0.3.0 does not hold, or one that was taken while a leader had yet to copy the audit. */
     public static List<String> lacks(Backup backup) {
         List<String> lacks = new ArrayList<>();
         if (!backup.getBuildingsList().stream().allMatch(BuildingImage::hasOversight)) {
@@ -268,6 +274,7 @@ public final class Backups {
         if (!backup.hasRevocations()) {
             lacks.add("revocations");
         }
+        backup.getAuditLackingList().forEach(group -> lacks.add("some of the audit of " + group));
         return lacks;
     }
 
@@ -314,20 +321,21 @@ public final class Backups {
             if (!piece.hasPage()) {
                 return CompletableFuture.completedFuture(null);
             }
+            if (AuditBackups.isAudit(piece.getPage())) {
+                return new AuditBackups(coordinator)
+                        .restore(piece.getPage(), paused.keySet().iterator().next())
+                        .thenCompose(added -> loadPages(pieces, paused));
+            }
             return paused.containsKey(building)
-                    ? insist(building, Mend.newBuilder().setLoadPage(piece.getPage()), paused, MOST_TRIES)
+                    ? insist(building, Mend.newBuilder().setLoadPage(piece.getPage()), paused)
                             .thenCompose(loaded -> loadPages(pieces, paused))
                     : loadPages(pieces, paused);
         });
     }
 
-    private CompletableFuture<Mended> insist(
-            String building, Mend.Builder order, Map<String, Mended> paused, int tries) {
+    private CompletableFuture<Mended> insist(String building, Mend.Builder order, Map<String, Mended> paused) {
         order.setEpoch(requireNonNull(paused.get(building)).getPause().getEpoch());
-        return Shards.order(coordinator, building, order)
-                .exceptionallyCompose(failure -> tries > 1 && failure.getCause() instanceof UnavailableException
-                        ? insist(building, order, paused, tries - 1)
-                        : CompletableFuture.failedFuture(failure));
+        return Shards.insist(() -> Shards.order(coordinator, building, order));
     }
 
     /** A cluster that has never had a site gets one with the buildings and nothing in them. Tells whether it was such a one. */

@@ -6,7 +6,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.StorePage;
 
 /** The heap that a piece of a backup would take once parsed. Two bytes of it can become an object, so its length says little. */
 final class PieceWeight {
@@ -43,6 +45,9 @@ final class PieceWeight {
                 int outer = in.pushLimit(in.readRawVarint32());
                 weight += of(field.getMessageType(), in, depthLeft - 1);
                 in.popLimit(outer);
+            } else if (field.getContainingType().equals(StorePage.getDescriptor())
+                    && field.getNumber() == StorePage.AUDIT_FIELD_NUMBER) {
+                weight += of(AuditPage.getDescriptor(), in.readBytes().newCodedInput(), depthLeft - 1);
             } else {
                 in.skipField(tag);
                 weight += wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED ? FOR_A_TEXT : FOR_A_FIELD;

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.peers;
 
+import java.util.List;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.replication.Replica;
 
 /** The state of one member of a group, whose leader answers questions: the catalog, or a shard. */
@@ -10,6 +12,17 @@ public interface ReplicatedService extends Replica.Machine, Service {
     /** Whether others may have some of the group's history that this member has yet to copy. Any thread may ask. */
     default boolean isCopying() {
         return false;
+    }
+
+    /** The node no longer holds the group. */
+    default void removed() {}
+
+    /** The disk is nearly full. It is called again every few seconds while that lasts. */
+    default void giveUpSpace() {}
+
+    /** What this member notices of its own files, as alarms that clear by themselves. Any thread may ask. */
+    default List<Alarm> conditions() {
+        return List.of();
     }
 
     /** Whether it leads on a thread of its own, which nothing else watches. */

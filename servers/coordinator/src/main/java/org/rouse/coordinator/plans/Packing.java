@@ -62,10 +62,14 @@ public final class Packing {
     }
 
     public static ByteString deflate(MessageLite message) {
+        return deflate(message.toByteArray());
+    }
+
+    public static ByteString deflate(byte[] plain) {
         ByteString.Output bytes = ByteString.newOutput();
         Deflater deflater = new Deflater(Deflater.BEST_SPEED);
         try (OutputStream out = new DeflaterOutputStream(bytes, deflater, 1 << 14)) {
-            out.write(message.toByteArray());
+            out.write(plain);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {

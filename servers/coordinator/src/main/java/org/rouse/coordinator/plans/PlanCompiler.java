@@ -83,13 +83,14 @@ public final class PlanCompiler {
         compiler.book.keepTheRest();
         compiler.addBags();
         compiler.addRules();
+        AlarmSpecs.add(site, compiler::plan);
         site.interlocks().forEach(interlock -> compiler.plan(interlock.building())
                 .addInterlocks(InterlockIndex.spec(interlock)));
         return new CompiledSite(compiler.changedPlans(version), compiler.book.entries(), cells);
     }
 
     private BuildingPlan.Builder plan(String building) {
-        return plans.computeIfAbsent(building, b -> BuildingPlan.newBuilder()
+        return plans.computeIfAbsent(building, b -> Retentions.stated(BuildingPlan.newBuilder(), site.retention())
                 .setBuilding(b)
                 .setTimeZone(site.timeZone().getId()));
     }

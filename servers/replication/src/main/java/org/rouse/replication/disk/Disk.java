@@ -19,6 +19,9 @@ public interface Disk {
 
     byte[] read(String file) throws IOException;
 
+    /** Reads exactly so many bytes of a file that is known to be durable. */
+    byte[] read(String file, long offset, int length) throws IOException;
+
     /**
      * Reads a file whose last write may have failed, and makes those bytes durable. After a failed sync the kernel goes on
      * showing bytes that the disk lacks, and a second sync passes over them, so they are written afresh. It blocks, and no change to the

@@ -36,6 +36,7 @@ final class ReportLanes {
         Map<String, List<Rule>> writers = new HashMap<>();
         List<String> callingPeople = new ArrayList<>(urgent);
         callingPeople.add(Names.ALARMS);
+        plan.source().getLimitsList().forEach(limit -> callingPeople.add(limit.getDevice()));
         for (Rule rule : rules) {
             for (Line line : rule.lines()) {
                 if (line instanceof Line.Put || line.is(Line.Verb.GET) || line.is(Line.Verb.DROP)) {

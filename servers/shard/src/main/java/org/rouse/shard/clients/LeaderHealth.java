@@ -3,12 +3,14 @@ package org.rouse.shard.clients;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.messages.proto.Shelve;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
@@ -20,6 +22,7 @@ import org.rouse.shard.participant.Sweeps;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.DeviceState;
 
 /** A leader's counts, and the conditions that it notices. */
@@ -62,7 +65,9 @@ public final class LeaderHealth {
 
     public void status(Consumer<ShardStatus.Builder> reply) {
         ShardStatus.Builder counts = counts();
-        logged.list(alarms -> reply.accept(counts.addAllAlarms(alarms)));
+        logged.list(alarms -> reply.accept(counts.addAllAlarms(alarms)
+                .addAllShelvings(logged.shelvings())
+                .addAllRoutes(AlarmPolicies.routes(tenure.plan().source()))));
     }
 
     private ShardStatus.Builder counts() {
@@ -179,7 +184,14 @@ public final class LeaderHealth {
     }
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {
-        ShardReply refusal = logged.acknowledge(request);
+        answer(logged.acknowledge(request), reply);
+    }
+
+    public void shelve(Shelve order, Consumer<ShardReply> reply) {
+        answer(logged.shelve(order), reply);
+    }
+
+    private void answer(@Nullable ShardReply refusal, Consumer<ShardReply> reply) {
         tenure.log()
                 .afterBarrier(() -> reply.accept(
                         refusal != null

@@ -16,10 +16,14 @@ import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Shelve;
+import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Limits;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.AlarmPolicies;
+import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.RaisedAlarms;
 
 /**
@@ -51,6 +55,7 @@ final class LoggedAlarms {
             Map.entry("disk-low", SOON_US),
             Map.entry("disk-full", SOON_US),
             Map.entry("mixed-releases", SOON_US),
+            Map.entry("history-full", SOON_US),
             Map.entry("crowded", 300_000_000L),
             Map.entry("battery", 3_600_000_000L));
 
@@ -58,12 +63,13 @@ final class LoggedAlarms {
     private final Supplier<List<Alarm>> conditions;
     private final Supplier<Predicate<Alarm>> lastingCauses;
     private final long tookOverUs;
+    private final AlarmTimers timers;
     private final Set<Long> unconfirmed = new HashSet<>();
     private long lookedUs;
     private Listing proposed;
     private Listing committed;
 
-    private record Listing(long changes, List<Alarm> alarms) {}
+    private record Listing(long changes, List<Alarm> alarms, List<Shelving> shelvings) {}
 
     /** The state must hold only what is committed. */
     LoggedAlarms(Tenure tenure, Supplier<List<Alarm>> conditions, Supplier<Predicate<Alarm>> lastingCauses) {
@@ -72,6 +78,7 @@ final class LoggedAlarms {
         this.lastingCauses = lastingCauses;
         tookOverUs = tenure.steadyUs();
         lookedUs = tookOverUs;
+        timers = new AlarmTimers(tenure, this::keepTime);
         tenure.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
                 .forEach(alarm -> unconfirmed.add(alarm.getConditionId()));
@@ -82,7 +89,23 @@ final class LoggedAlarms {
     void tick() {
         if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
             look();
+        } else if (!tenure.state().excursions().all().isEmpty()) {
+            keepTime();
         }
+    }
+
+    /** Those that are committed. */
+    List<Shelving> shelvings() {
+        return committed.shelvings;
+    }
+
+    /** Gives the answer if it refuses. */
+    @Nullable
+    ShardReply shelve(Shelve order) {
+        look();
+        ShardReply refusal = ShelveOrders.obey(tenure, order, find(order.getAlarm()));
+        keepTime();
+        return refusal;
     }
 
     /** Gives the alarms as they are now, once that is committed. */
@@ -117,7 +140,8 @@ final class LoggedAlarms {
                 .map(alarm -> ended.contains(alarm.getId())
                         ? alarm.toBuilder().setCauseEnded(true).build()
                         : alarm);
-        return Stream.concat(conditions.get().stream(), raised).toList();
+        return Stream.concat(conditions.get().stream().map(alarm -> described(tenure, alarm)), raised)
+                .toList();
     }
 
     /** Gives the answer if it refuses. */
@@ -125,9 +149,7 @@ final class LoggedAlarms {
     ShardReply acknowledge(Acknowledge request) {
         look();
         ShardReply.Builder refusal = ShardReply.newBuilder();
-        Alarm alarm = request.getCondition() != 0
-                ? tenure.state().conditions().find(request.getCondition())
-                : tenure.state().alarms().find(request.getAlarm());
+        Alarm alarm = find(request);
         if (request.getBy().length() > Limits.NAME_CHARS) {
             return refusal.setMistake("a name has at most " + Limits.NAME_CHARS + " characters")
                     .build();
@@ -162,6 +184,17 @@ final class LoggedAlarms {
         return null;
     }
 
+    private @Nullable Alarm find(Acknowledge order) {
+        return order.getCondition() != 0
+                ? tenure.state().conditions().find(order.getCondition())
+                : tenure.state().alarms().find(order.getAlarm());
+    }
+
+    private void keepTime() {
+        timers.run(changes(tenure));
+        showOnceCommitted();
+    }
+
     private boolean isLogged() {
         return tenure.clusterVersion() >= RaisedAlarms.LIVES_VERSION;
     }
@@ -181,7 +214,7 @@ final class LoggedAlarms {
                     .toList();
             record(changes.news(), cleared, endedCauses());
         }
-        showOnceCommitted();
+        keepTime();
     }
 
     private void record(List<Alarm> news, List<Long> cleared, List<Long> ended) {
@@ -212,7 +245,7 @@ final class LoggedAlarms {
     /** No cause ends in a pause, where a restore may have brought back only some of the site and its state. */
     private List<Long> endedCauses() {
         List<Alarm> lasting = tenure.state().alarms().all().stream()
-                .filter(RaisedAlarms::lasts)
+                .filter(alarm -> RaisedAlarms.lasts(alarm) && !alarm.getKind().equals(Excursions.ALARM_KIND))
                 .toList();
         return lasting.isEmpty() || tenure.isPaused()
                 ? List.of()
@@ -231,7 +264,9 @@ final class LoggedAlarms {
     }
 
     private static long changes(Tenure tenure) {
-        return tenure.state().conditions().changes() + tenure.state().alarms().changes();
+        return tenure.state().conditions().changes()
+                + tenure.state().alarms().changes()
+                + tenure.plan().source().getVersion();
     }
 
     private static Listing listing(Tenure tenure) {
@@ -241,6 +276,24 @@ final class LoggedAlarms {
             alarms.add(
                     isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm);
         }
-        return new Listing(changes(tenure), alarms);
+        alarms.replaceAll(alarm -> described(tenure, alarm));
+        return new Listing(
+                changes(tenure),
+                alarms,
+                tenure.state().shelvedAlarms().all().stream()
+                        .map(shelving -> dated(tenure, shelving))
+                        .toList());
+    }
+
+    private static Alarm described(Tenure tenure, Alarm alarm) {
+        Alarm.Builder described = AlarmPolicies.described(alarm, tenure.state());
+        return (described.hasShelved() ? described.setShelved(dated(tenure, described.getShelved())) : described)
+                .build();
+    }
+
+    private static Shelving dated(Tenure tenure, Shelving shelving) {
+        return shelving.toBuilder()
+                .setUntilUs(tenure.wallUs(shelving.getUntilSteadyUs()))
+                .build();
     }
 }

@@ -21,7 +21,7 @@ import org.rouse.shard.state.DeviceState;
 
 /** A device's holds and outputs, as people are shown them. */
 public final class HoldRows {
-    private static final Comparator<Holding> MOST_URGENT_FIRST = Comparator.<Holding, Priority>comparing(
+    public static final Comparator<Holding> MOST_URGENT_FIRST = Comparator.<Holding, Priority>comparing(
                     hold -> Priority.valueOf(hold.getOp().getPriority().name()))
             .thenComparingLong(hold -> -ActuatorHolds.id(hold));
 

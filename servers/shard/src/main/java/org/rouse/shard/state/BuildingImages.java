@@ -35,6 +35,7 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         state.alarms.writeTo(oversight);
+        state.shelvedAlarms.writeTo(oversight, steadyUs);
         state.heldUp.values().forEach(held -> oversight.addHeldUp(shifted(held, -steadyUs)));
         DroppedOutputs.writeTo(state, oversight);
         state.shelves.entries(state.plan.health()).stream()

@@ -271,7 +271,10 @@ public final class DeviceState {
         return sampledUs;
     }
 
-    public boolean unfit() {
+    /** Whether it last joined because it had lost its memory or was replaced, and not after a pause. */
+public boolean joinedBlind() { return joinedBlind; }
+
+public boolean unfit() {
         return condition == Sample.Kind.UNFIT || condition == Sample.Kind.OVERRIDDEN;
     }
 

@@ -215,6 +215,7 @@ final class MendingFacts {
         }
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
         state.alarms.restore(image.getOversight());
+        state.shelvedAlarms.restore(image.getOversight(), steadyUs);
         ClockFacts.restore(state, image.getOversight().getShownMinute());
         // A rest that the shard has of its own follows a firing that the plant has seen.
         image.getOversight().getRestingList().stream()

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Acknowledgement;
@@ -19,6 +20,11 @@ public final class OpenConditions {
     private final Map<Long, Alarm> open = new LinkedHashMap<>();
     private long lastId;
     private long changes;
+    private AlarmObserver observer = (before, after) -> {};
+
+    public void observe(AlarmObserver newObserver) {
+        observer = newObserver;
+    }
 
     public Collection<Alarm> all() {
         return Collections.unmodifiableCollection(open.values());
@@ -34,11 +40,24 @@ public final class OpenConditions {
     }
 
     void follow(AlarmsChanged changed) {
-        changed.getClearedList().forEach(open::remove);
+        changed.getClearedList().stream()
+                .map(open::remove)
+                .filter(Objects::nonNull)
+                .forEach(alarm ->
+                        observer.changed(alarm.toBuilder().setCauseEnded(true).build(), null));
+        for (Alarm order : changed.getEscalatedList()) {
+            Alarm known = open.get(order.getConditionId());
+            if (known != null) {
+                Alarm escalated =
+                        known.toBuilder().setEscalatedTo(order.getEscalatedTo()).build();
+                observer.changed(open.put(order.getConditionId(), escalated), escalated);
+            }
+        }
         for (Alarm noticed : changed.getNoticedList()) {
             if (noticed.getConditionId() == 0) {
                 lastId++;
                 open.put(lastId, noticed.toBuilder().setConditionId(lastId).build());
+                observer.changed(null, open.get(lastId));
             } else {
                 open.computeIfPresent(noticed.getConditionId(), (id, known) -> known.toBuilder()
                         .setText(noticed.getText())

@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.LimitSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Derivation;
@@ -39,6 +41,7 @@ public final class Plan {
     private final String health;
     private final InterlockIndex interlocks;
     private final Map<String, Derivation> derivations = new LinkedHashMap<>();
+    private final Map<String, List<LimitSpec>> limits;
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
     private volatile byte @Nullable [] bytes;
@@ -82,6 +85,7 @@ public final class Plan {
         source.getBagsList().stream()
                 .filter(StoreBagSpec::hasDerivation)
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
+        limits = source.getLimitsList().stream().collect(Collectors.groupingBy(LimitSpec::getDevice));
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
         List.of(Names.CLOCK, Names.ALARMS, health).forEach(bag -> storeBags.put(bag, true));
@@ -148,6 +152,10 @@ public final class Plan {
     /** The name of this building's share of the bag {@code health}. */
     public String health() {
         return health;
+    }
+
+    List<LimitSpec> limitsOn(String device) {
+        return limits.getOrDefault(device, List.of());
     }
 
     public InterlockIndex interlocks() {

@@ -48,20 +48,30 @@ public final class RaisedAlarms {
     /** The cluster version from which the log holds the whole life of every alarm. */
     public static final int LIVES_VERSION = 4;
 
-    private static final Set<String> LASTING_KINDS = Set.of(KIND, BLOCKED, UNWORKABLE);
+    private static final Set<String> LASTING_KINDS = Set.of(KIND, BLOCKED, UNWORKABLE, Excursions.ALARM_KIND);
     private static final int MOST = 2_000;
     private static final Cause OVERFLOW =
             new Cause(KIND, Names.ALARMS, "more alarms were raised than can be kept; the history has them all");
 
-    private record Cause(String kind, String subject, String text) {}
+    /** A limit has one alarm, whichever reading its text tells of. */
+    private record Cause(String kind, String subject, String text) {
+        Cause {
+            text = kind.equals(Excursions.ALARM_KIND) ? "" : text;
+        }
+    }
 
     private final Map<Cause, Alarm> open = new LinkedHashMap<>();
     private long lastId;
     private long changes;
+    private AlarmObserver observer = (before, after) -> {};
 
     /** Whether the log has the alarm's cause as lasting. Its subject is then a rule. */
     public static boolean lasts(Alarm alarm) {
         return !alarm.getCauseEnded() && LASTING_KINDS.contains(alarm.getKind());
+    }
+
+    public void observe(AlarmObserver newObserver) {
+        observer = newObserver;
     }
 
     public Collection<Alarm> all() {
@@ -80,6 +90,18 @@ public final class RaisedAlarms {
                 .orElse(null);
     }
 
+    @Nullable
+    Alarm ofLimit(String name) {
+        return open.get(new Cause(Excursions.ALARM_KIND, name, ""));
+    }
+
+    void escalate(Alarm order) {
+        Alarm known = order.getId() == 0 ? null : find(order.getId());
+        if (known != null) {
+            put(known.toBuilder().setEscalatedTo(order.getEscalatedTo()).build());
+        }
+    }
+
     /** A rule has one match at a time, so what a firing raises takes over the cause from what its earlier firings did. */
     void raise(Decided decided, int factVersion, ShardState.Listener listener) {
         Decision commit = decided.getDecision();
@@ -91,10 +113,13 @@ public final class RaisedAlarms {
                 Alarm.Builder alarm = Alarm.newBuilder()
                         .setKind(KIND)
                         .setSubject(subject)
-                        .setText(AlarmText.of(Protos.tuple(op.getEntry().getTuple())))
+                        .setText(textOf(op))
                         .setSinceUs(commit.getProposedUs())
                         .setCauseEnded(!isOfAMatch)
                         .setMatchSteadyUs(decided.getMark().getSinceSteadyUs());
+                if (isOfAMatch && factVersion >= LIVES_VERSION) {
+                    joinEarlierFiring(alarm, commit, raised);
+                }
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
         }
@@ -105,6 +130,30 @@ public final class RaisedAlarms {
                             && !raised.contains(alarm.getId()),
                     listener);
         }
+    }
+
+    /** One match is one cause, so a line that gives another text for a new reading adds to the alarm that it has raised already. */
+    private void joinEarlierFiring(Alarm.Builder alarm, Decision commit, List<Long> taken) {
+        List<String> texts = commit.getOpsList().stream()
+                .filter(op -> op.getBag().equals(Names.ALARMS))
+                .map(RaisedAlarms::textOf)
+                .toList();
+        List<Alarm> ofTheMatch = open.values().stream()
+                .filter(known -> known.getMatchSteadyUs() == alarm.getMatchSteadyUs()
+                        && known.getKind().equals(KIND)
+                        && known.getSubject().equals(alarm.getSubject())
+                        && lasts(known))
+                .toList();
+        if (ofTheMatch.stream().noneMatch(known -> known.getText().equals(alarm.getText()))) {
+            ofTheMatch.stream()
+                    .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId()))
+                    .findFirst()
+                    .ifPresent(known -> alarm.setLatestText(alarm.getText()).setText(known.getText()));
+        }
+    }
+
+    private static String textOf(Op op) {
+        return AlarmText.of(Protos.tuple(op.getEntry().getTuple()));
     }
 
     /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. Gives its id. */
@@ -133,26 +182,25 @@ public final class RaisedAlarms {
         end(alarm -> ids.contains(alarm.getId()), listener);
     }
 
-    private void end(Predicate<Alarm> hasEnded, ShardState.Listener listener) {
+    void end(Predicate<Alarm> hasEnded, ShardState.Listener listener) {
         for (Alarm alarm : open.values().stream()
                 .filter(RaisedAlarms::lasts)
                 .filter(hasEnded)
                 .toList()) {
+            put(alarm.toBuilder().setCauseEnded(true).build());
             if (alarm.hasAcknowledged()) {
                 close(alarm, listener);
-            } else {
-                put(alarm.toBuilder().setCauseEnded(true).build());
             }
         }
     }
 
     private void put(Alarm alarm) {
-        open.put(causeOf(alarm), alarm);
+        observer.changed(open.put(causeOf(alarm), alarm), alarm);
         changes++;
     }
 
     private void close(Alarm alarm, ShardState.Listener listener) {
-        open.remove(causeOf(alarm));
+        observer.changed(open.remove(causeOf(alarm)), null);
         changes++;
         listener.alarmClosed(alarm);
     }
@@ -176,7 +224,9 @@ public final class RaisedAlarms {
                     .setSinceUs(alarm.getSinceUs())
                     .setId(alarm.getId())
                     .setCount(alarm.getCount())
-                    .setCauseEnded(alarm.getCauseEnded());
+                    .setCauseEnded(alarm.getCauseEnded())
+                    .setLatestText(alarm.getLatestText())
+                    .setEscalatedTo(alarm.getEscalatedTo());
             if (alarm.hasAcknowledged()) {
                 saved.setAcknowledgedBy(alarm.getAcknowledged().getBy())
                         .setAcknowledgedUs(alarm.getAcknowledged().getAtUs());
@@ -199,7 +249,9 @@ public final class RaisedAlarms {
                     .setSinceUs(saved.getSinceUs())
                     .setId(saved.getId() > givenOut ? saved.getId() : ++lastId)
                     .setCount(saved.getCount())
-                    .setCauseEnded(saved.getCauseEnded());
+                    .setCauseEnded(saved.getCauseEnded())
+                    .setLatestText(saved.getLatestText())
+                    .setEscalatedTo(saved.getEscalatedTo());
             if (saved.hasAcknowledgedBy()) {
                 alarm.getAcknowledgedBuilder().setBy(saved.getAcknowledgedBy()).setAtUs(saved.getAcknowledgedUs());
             }
@@ -212,7 +264,8 @@ public final class RaisedAlarms {
     }
 
     private long count(Alarm given, int room, int factVersion) {
-        boolean fits = open.size() < room || open.containsKey(causeOf(given));
+        boolean fits =
+                given.getKind().equals(Excursions.ALARM_KIND) || open.size() < room || open.containsKey(causeOf(given));
         Cause cause = fits ? causeOf(given) : OVERFLOW;
         Alarm known = open.get(cause);
         Alarm.Builder alarm = known != null
@@ -224,7 +277,14 @@ public final class RaisedAlarms {
                         .setText(cause.text)
                         .setSinceUs(given.getSinceUs());
         if (factVersion >= LIVES_VERSION) {
-            if (!isOfTheSameCause(given, alarm)) {
+            if (known == null || !lasts(known) || !isOfTheSameCause(given, alarm)) {
+                alarm.setRaisedUs(given.getSinceUs());
+            }
+            if (fits) {
+                alarm.setText(given.getText()).setLatestText(given.getLatestText());
+            }
+            if (alarm.hasAcknowledged() && !isOfTheSameCause(given, alarm)) {
+                alarm.setUnacknowledgedUs(given.getSinceUs()).clearEscalatedTo();
                 alarm.clearAcknowledged();
             }
             alarm.setCauseEnded(!fits || !lasts(given)).setMatchSteadyUs(given.getMatchSteadyUs());

@@ -60,6 +60,8 @@ public final class ShardState {
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
     final OpenConditions conditions = new OpenConditions();
+    final Excursions excursions = new Excursions();
+    final ShelvedAlarms shelvedAlarms = new ShelvedAlarms();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
     final Parcels parcels = new Parcels();
@@ -195,9 +197,11 @@ public final class ShardState {
             case ALARMS_CHANGED -> {
                 conditions.follow(fact.getAlarmsChanged());
                 alarms.end(Set.copyOf(fact.getAlarmsChanged().getEndedList()), listener);
+                fact.getAlarmsChanged().getEscalatedList().forEach(alarms::escalate);
+                fact.getAlarmsChanged().getShelvedList().forEach(shelvedAlarms::follow);
                 notes.forgetRadioAlarms();
             }
-            case STALE_VOTE -> {}
+            case STALE_VOTE, AUDIT_RESTORED -> {}
             case RADIO_ALARM -> notes.noteRadio(fact.getRadioAlarm());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
             case FENCED ->
@@ -215,6 +219,7 @@ public final class ShardState {
         if (factVersion < 4) {
             shelves.feed().forgetNews();
         }
+        excursions.follow(this, fact, listener);
         staged.endFact(listener::stagesChanged);
     }
 
@@ -313,6 +318,14 @@ public final class ShardState {
 
     public OpenConditions conditions() {
         return conditions;
+    }
+
+    public Excursions excursions() {
+        return excursions;
+    }
+
+    public ShelvedAlarms shelvedAlarms() {
+        return shelvedAlarms;
     }
 
     public RaisedAlarms alarms() {

@@ -18,6 +18,7 @@ import org.rouse.shard.proto.BagChange;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Value;
 
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
@@ -113,6 +114,17 @@ public final class Shelves implements Bags {
     public List<Entry> entries(String name) {
         IndexedBag bag = bags.get(name);
         return bag == null ? List.of() : bag.copyOfEntries();
+    }
+
+    /** A sensor's reading, or an output's base value. */
+    public @Nullable Value pointValue(String device, String point) {
+        Value name = Value.of(point);
+        for (Entry entry : entries(device)) {
+            if (entry.tuple().get(0).equals(name)) {
+                return entry.tuple().get(1);
+            }
+        }
+        return null;
     }
 
     /** Tells a follower to fetch the bag in pages. */

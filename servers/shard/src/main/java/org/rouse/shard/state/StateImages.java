@@ -57,6 +57,7 @@ public final class StateImages {
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.conditions.writeTo(image);
+        image.addAllExcursions(state.excursions.all()).addAllShelvings(state.shelvedAlarms.all());
         state.unapplied.writeTo(image);
         if (!state.highest.equals(Counters.getDefaultInstance())) {
             image.setHighest(state.highest);
@@ -93,6 +94,8 @@ public final class StateImages {
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
         state.conditions.readFrom(image);
+        state.excursions.readFrom(image);
+        image.getShelvingsList().forEach(state.shelvedAlarms::follow);
         state.unapplied.readFrom(image);
         state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);

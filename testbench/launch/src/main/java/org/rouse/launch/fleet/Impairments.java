@@ -62,6 +62,11 @@ final class Impairments implements CoordinatorShell.Rigging {
             }
 
             @Override
+            public byte[] read(String file, long offset, int length) throws IOException {
+                return disk.read(file, offset, length);
+            }
+
+            @Override
             public byte[] secure(String file) throws IOException {
                 return disk.secure(file);
             }

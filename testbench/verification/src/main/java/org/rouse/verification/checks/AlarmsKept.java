@@ -3,13 +3,17 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.AlarmText;
+import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
 import org.rouse.verification.checks.KnownAlarms.Alarm;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
@@ -34,6 +38,7 @@ final class AlarmsKept {
         }
         KnownAlarms known = new KnownAlarms(history);
         Map<Alarm, Long> counts = known.ofKind(KnownAlarms.RAISED);
+        joinTextsOfOneMatch(history, raised, counts);
         // A shard that has run out of room counts the rest under one subject.
         counts.keySet().stream()
                 .filter(alarm -> alarm.subject().equals(Names.ALARMS))
@@ -55,5 +60,27 @@ final class AlarmsKept {
                         commits.stream().map(Commit::attempt).toList());
             }
         });
+    }
+
+    /**
+     * A match adds its later texts to the alarm that it first raised. So for a rule that takes no tuple, each text that is shown must have been committed,
+     * and the counts of all of them together must be that of its commits.
+     */
+    private static void joinTextsOfOneMatch(History history, Map<Alarm, List<Commit>> raised, Map<Alarm, Long> counts) {
+        Map<String, Alarm> firstByRule = new HashMap<>();
+        for (Alarm alarm : List.copyOf(raised.keySet())) {
+            Rule rule = history.rule(alarm.subject());
+            if (rule != null
+                    && rule.when().stream().noneMatch(line -> line.is(Line.Verb.GET))
+                    && rule.lines().stream()
+                            .anyMatch(line -> Names.ALARMS.equals(line.bag())
+                                    && !line.variables().isEmpty())) {
+                Alarm first = firstByRule.putIfAbsent(rule.name(), alarm);
+                if (first != null) {
+                    requireNonNull(raised.get(first)).addAll(raised.remove(alarm));
+                    counts.merge(first, Objects.requireNonNullElse(counts.remove(alarm), 0L), Long::sum);
+                }
+            }
+        }
     }
 }

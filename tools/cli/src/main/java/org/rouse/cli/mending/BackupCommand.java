@@ -32,7 +32,12 @@ public final class BackupCommand implements Callable<Integer> {
         }
         long bytes;
         try (PartFile part = PartFile.in(folder)) {
-            bytes = cluster.client().maintenance().backUp(part.channel());
+            bytes = cluster.client()
+                    .maintenance()
+                    .backUp(
+                            part.channel(),
+                            () -> output.progress(
+                                    "warning: this backup may lack some of the audit, which a leader has yet to copy from the other members. Keep the last one too, and take another later."));
             part.keepAs(file);
         }
         output.result(

@@ -52,7 +52,7 @@ public final class RestoreCommand implements Callable<Integer> {
         List<Paused> paused = maintenance.restore(file, lacks -> {
             if (!lacks.isEmpty()) {
                 output.progress(
-                        "This backup is too old to hold " + String.join(", ", lacks)
+                        "This backup does not hold " + String.join(", ", lacks)
                                 + ". Make good those that matter before 'rouse resume', which ends every hold that the store lacks.");
             }
         });

@@ -118,9 +118,14 @@ public final class PlanCommand implements Callable<Integer> {
         describe(lines, "setting", plan.difference.settings());
         describe(lines, "rule", plan.difference.rules());
         describe(lines, "interlock", plan.difference.interlocks());
+        describe(lines, "limit alarm", plan.difference.limitAlarms());
+        describe(lines, "alarm routing", plan.difference.alarmPolicies());
         list(lines, "Moves", "building", plan.difference.moves());
         if (plan.difference.timeZone() != null) {
             lines.add("Moves the clock that rules read to the time zone " + plan.difference.timeZone() + ".");
+        }
+        if (plan.difference.retention() != null) {
+            lines.add("Keeps " + plan.difference.retention().describe() + ". Older records will be deleted.");
         }
         list(lines, "Has no effect now", "edit", plan.difference.withoutEffect());
         if (lines.isEmpty()) {

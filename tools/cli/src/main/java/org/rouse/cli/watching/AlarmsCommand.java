@@ -1,11 +1,19 @@
 package org.rouse.cli.watching;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -15,7 +23,6 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
-import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.AlarmWatch;
@@ -23,11 +30,16 @@ import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
+import org.rouse.rules.Names;
+import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "alarms", description = "List the open alarms, acknowledge one, or keep a webhook told of them.")
+@Command(
+        name = "alarms",
+        description = "List the open alarms, acknowledge or shelve one, or keep a webhook told of them.")
 @SuppressWarnings("NullAway.Init")
 public final class AlarmsCommand implements Callable<Integer> {
     private static final long LOOK_EVERY_MS = 1_000;
@@ -43,8 +55,34 @@ public final class AlarmsCommand implements Callable<Integer> {
     @Option(
             names = "--webhook",
             paramLabel = "URL",
-            description = "Run until stopped, and POST each alarm as it opens, is acknowledged and clears.")
+            description = "Run until stopped, and POST each alarm as it opens, changes and clears.")
     private @Nullable String url;
+
+    @Option(
+            names = "--webhook-headers",
+            paramLabel = "FILE",
+            description = "Send each line of this file as a header, such as 'Authorization: Bearer TOKEN'.")
+    private @Nullable Path headers;
+
+    @Option(
+            names = "--route",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "Only the alarms that alarms.csv routes or has escalated here. The others' route is 'default'.")
+    private List<String> routes = new ArrayList<>();
+
+    @Option(
+            names = "--shelve",
+            paramLabel = "ID",
+            description = "Keep an alarm from calling anybody. It needs --for and --why.")
+    private @Nullable String toShelve;
+
+    @Option(names = "--for", paramLabel = "TIME", description = "How long to shelve it, such as 8h.")
+    private @Nullable String time;
+
+    @Option(names = "--unshelve", paramLabel = "ID", description = "End that early.")
+    private @Nullable String toUnshelve;
 
     @Mixin
     private WhyOption why;
@@ -58,30 +96,72 @@ public final class AlarmsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         RouseClient client = why.client(cluster);
+        if ((toShelve == null) != (time == null)) {
+            throw Exit.badInput("--shelve and --for go together, as in --shelve b01:3 --for 8h --why TEXT");
+        }
         if (id != null) {
-            int colon = id.lastIndexOf(':');
-            if (colon < 0) {
-                throw Exit.badInput(
-                        "an alarm's id is its building and number, such as b01:3 or b01:c3, as 'rouse alarms' shows it");
-            }
-            client.acknowledge(id.substring(0, colon), id.substring(colon + 1));
+            client.acknowledge(building(id), number(id));
+        }
+        if (toShelve != null && time != null) {
+            client.shelve(building(toShelve), number(toShelve), WrittenDurations.ofOption(time));
+        }
+        if (toUnshelve != null) {
+            client.unshelve(building(toUnshelve), number(toUnshelve));
         }
         if (url != null) {
-            forward(client.withPatience(CLUSTER_PATIENCE), new Webhook(url, WEBHOOK_PATIENCE));
+            forward(
+                    client.withPatience(CLUSTER_PATIENCE),
+                    new Webhook(new WebhookReceiver(
+                            url,
+                            headers == null
+                                    ? List.of()
+                                    : new String(Files.readAllBytes(headers), UTF_8)
+                                            .lines()
+                                            .toList(),
+                            WEBHOOK_PATIENCE)));
         }
-        List<OpenAlarm> alarms = new AlarmWatch()
-                .read(client.status()).values().stream()
-                        .sorted(OpenAlarm.MOST_URGENT_FIRST)
-                        .toList();
-        Columns rows = new Columns("id", "kind", "subject", "since", "");
-        alarms.forEach(alarm -> rows.add(
-                Objects.requireNonNullElse(alarm.id(), ""),
-                alarm.kind(),
-                alarm.subject(),
-                Objects.requireNonNullElse(alarm.since(), ""),
-                alarm.story()));
-        output.result(Map.of("alarms", alarms), () -> alarms.isEmpty() ? "No alarm is open." : rows.toString());
+        Status status = client.status();
+        if (!strangeRoute(status).isEmpty()) {
+            throw Exit.badInput(strangeRoute(status));
+        }
+        AlarmListing listing =
+                AlarmListing.of(routed(new AlarmWatch().read(status)).values(), status);
+        output.result(listing, listing::text);
         return Exit.FINE;
+    }
+
+    private Map<String, OpenAlarm> routed(Map<String, OpenAlarm> all) {
+        Map<String, OpenAlarm> routed = new LinkedHashMap<>(all);
+        routed.values().removeIf(alarm -> !routes.isEmpty() && routes.stream().noneMatch(alarm::takes));
+        return routed;
+    }
+
+    /** A misspelt route would get no alarm. Empty if all are known, or if a building has not named its routes. */
+    private String strangeRoute(Status status) {
+        Set<String> known = new TreeSet<>();
+        status.buildings().forEach(building -> known.addAll(building.routes()));
+        return known.isEmpty()
+                        || status.buildings().stream()
+                                .anyMatch(building -> building.routes().isEmpty())
+                ? ""
+                : routes.stream()
+                        .filter(route -> !known.contains(route.toLowerCase(Locale.ROOT)))
+                        .map(route -> "no alarm takes the route " + Names.quoted(route) + "; the site has "
+                                + String.join(", ", known))
+                        .findFirst()
+                        .orElse("");
+    }
+
+    private static String building(String alarm) {
+        if (!alarm.contains(":")) {
+            throw Exit.badInput(
+                    "an alarm's id is its building and number, such as b01:3 or b01:c3, as 'rouse alarms' shows it");
+        }
+        return alarm.substring(0, alarm.lastIndexOf(':'));
+    }
+
+    private static String number(String alarm) {
+        return alarm.substring(alarm.lastIndexOf(':') + 1);
     }
 
     /** A post may hang, so the alarms are looked at by another thread. */
@@ -121,11 +201,12 @@ public final class AlarmsCommand implements Callable<Integer> {
     }
 
     /** Says what went wrong, if anything. A revoked token blinds it as much as a dead cluster does. */
-    private static String look(RouseClient client, AlarmWatch watch, Webhook webhook) {
+    private String look(RouseClient client, AlarmWatch watch, Webhook webhook) {
         Instant asked = Instant.now();
         try {
-            webhook.saw(watch.read(client.status()));
-            return "";
+            Status status = client.status();
+            webhook.saw(routed(watch.read(status)));
+            return strangeRoute(status);
         } catch (NoAnswerException | RejectedException failure) {
             String why = "the alarms cannot be read: " + failure.getMessage();
             webhook.sawNothing(why, asked);

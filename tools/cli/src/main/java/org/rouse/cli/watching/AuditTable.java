@@ -5,6 +5,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +27,24 @@ final class AuditTable {
     private AuditTable() {}
 
     static String of(List<AuditEntry> entries) {
-        StringWriter text = new StringWriter().append(BYTE_ORDER_MARK);
+        return BYTE_ORDER_MARK
+                + rows(Stream.concat(Stream.of(HEADINGS), entries.stream().map(entry -> entry.cells().stream()
+                                .map(AuditTable::asText)
+                                .toList()))
+                        .toList());
+    }
+
+    /** The first line of a file. */
+    static String heading(List<String> names) {
+        return BYTE_ORDER_MARK + rows(List.of(names));
+    }
+
+    /** Cells of users' text must have been through {@link #asText}. */
+    static String rows(List<List<String>> cells) {
+        StringWriter text = new StringWriter();
         try (CSVPrinter rows = new CSVPrinter(
                 text, CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get())) {
-            rows.printRecord(HEADINGS);
-            for (AuditEntry entry : entries) {
-                rows.printRecord(entry.cells().stream().map(AuditTable::asText).toList());
-            }
+            rows.printRecords(cells);
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

@@ -2,8 +2,6 @@ package org.rouse.cli.watching;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
-import org.rouse.rules.Names;
-import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,14 +39,10 @@ public final class HistoryCommand implements Callable<Integer> {
                     "Only this rule, template, key, transaction, bag, zone, token, owner of a hold or kind of action.")
     private String name;
 
-    @Option(
-            names = "--since",
-            defaultValue = "1h",
-            paramLabel = "WHEN",
-            description = "Such as 8h, for that long ago, or 2027-01-05T03:00:00Z (${DEFAULT-VALUE}).")
+    @Option(names = "--since", defaultValue = "1h", paramLabel = "WHEN", description = SiteTimes.SINCE_HELP)
     private String since;
 
-    @Option(names = "--until", paramLabel = "WHEN", description = "Likewise. Else now.")
+    @Option(names = "--until", paramLabel = "WHEN", description = SiteTimes.UNTIL_HELP)
     private @Nullable String until;
 
     @Option(
@@ -75,10 +68,12 @@ public final class HistoryCommand implements Callable<Integer> {
         if (limit < 1 || limit > MOST) {
             throw Exit.badInput("--limit is from 1 to " + MOST + "; take more in stretches, with --since and --until");
         }
-        Instant from = instant(since);
-        Instant to = until == null ? null : instant(until);
+
         RouseClient client = cluster.client();
         Status status = client.status();
+        SiteTimes times = new SiteTimes(status.zone(), Instant.now());
+        Instant from = times.since(since);
+        Instant to = times.until(until, Instant.EPOCH);
         Recollection recalled = new Recollection(
                 status.buildingsWithHistory(),
                 limit,
@@ -120,15 +115,5 @@ public final class HistoryCommand implements Callable<Integer> {
         return entries.isEmpty()
                 ? "Nothing was decided in that time."
                 : entries.stream().map(AuditEntry::text).collect(Collectors.joining("\n"));
-    }
-
-    private static Instant instant(String when) {
-        try {
-            return when.contains("T")
-                    ? OffsetDateTime.parse(when).toInstant()
-                    : Instant.now().minus(WrittenDurations.ofOption(when));
-        } catch (DateTimeParseException unreadable) {
-            throw Exit.badInput(Names.quoted(when) + " is not a time; write one such as 2027-01-05T03:00:00+01:00");
-        }
     }
 }

@@ -1,11 +1,11 @@
 package org.rouse.cli.watching;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,7 +14,7 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.client.OpenAlarm;
 
 /**
- * Tells a URL of each alarm as it opens, is acknowledged and clears. What the URL has not accepted is sent again at the next look, even
+ * Tells a URL of each alarm as it opens, escalates, is acknowledged or shelved, returns to normal and clears. What the URL has not accepted is sent again at the next look, even
  * if the alarm has cleared by then. One thread may look while another posts.
  */
 final class Webhook {
@@ -39,13 +39,19 @@ final class Webhook {
 
     private record News(
             Map<String, OpenAlarm> opened,
-            Map<String, OpenAlarm> acknowledged,
+            Map<String, OpenAlarm> changed,
             Map<String, OpenAlarm> cleared,
             Set<String> keys,
-            boolean isAll) {}
+            boolean isAll) {
+        List<OpenAlarm> changedTo(String state) {
+            return changed.values().stream()
+                    .filter(alarm -> alarm.state().equals(state))
+                    .toList();
+        }
+    }
 
-    Webhook(String url, Duration patience) {
-        receiver = new WebhookReceiver(url, patience);
+    Webhook(WebhookReceiver receiver) {
+        this.receiver = receiver;
     }
 
     synchronized void saw(Map<String, OpenAlarm> seen) {
@@ -67,7 +73,11 @@ final class Webhook {
                         "opened",
                         news.opened.values(),
                         "acknowledged",
-                        news.acknowledged.values(),
+                        news.changedTo("acknowledged"),
+                        "returned",
+                        news.changedTo("returned"),
+                        "shelved",
+                        news.changedTo("shelved"),
                         "cleared",
                         news.cleared.values())));
             } catch (IOException failure) {
@@ -101,10 +111,10 @@ final class Webhook {
         untold.keySet().retainAll(chosen);
         over.keySet().retainAll(chosen);
         mayThinkCleared.addAll(over.keySet());
-        Map<String, OpenAlarm> acknowledged = new LinkedHashMap<>(untold);
-        acknowledged.entrySet().removeIf(alarm -> hasOpened(alarm.getKey(), alarm.getValue()));
-        untold.keySet().removeAll(acknowledged.keySet());
-        return new News(untold, acknowledged, over, chosen, chosen.size() == due.size());
+        Map<String, OpenAlarm> changed = new LinkedHashMap<>(untold);
+        changed.entrySet().removeIf(alarm -> hasOpened(alarm.getKey(), alarm.getValue()));
+        untold.keySet().removeAll(changed.keySet());
+        return new News(untold, changed, over, chosen, chosen.size() == due.size());
     }
 
     /** The post may have been too large or slow for the receiver, or had one alarm that it never takes. Neither may stop the others. */
@@ -125,7 +135,7 @@ final class Webhook {
         }
         mayThinkCleared.removeAll(news.keys);
         told.putAll(news.opened);
-        told.putAll(news.acknowledged);
+        told.putAll(news.changed);
         told.keySet().removeAll(news.cleared.keySet());
         owed.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
     }
@@ -133,7 +143,9 @@ final class Webhook {
     private void follow(Map<String, OpenAlarm> now) {
         open = now;
         now.forEach((key, alarm) -> {
-            if (isNews(key, alarm) && (owed.size() < MOST_OWED || owed.containsKey(key))) {
+            if (alarm.shelved() != null) {
+                owed.remove(key);
+            } else if (isNews(key, alarm) && (owed.size() < MOST_OWED || owed.containsKey(key))) {
                 owed.put(key, alarm);
             }
         });
@@ -141,7 +153,7 @@ final class Webhook {
 
     private boolean isNews(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
-        return known == null || hasOpened(key, alarm) || known.acknowledged() != alarm.acknowledged();
+        return hasOpened(key, alarm) || (known != null && !known.state().equals(alarm.state()));
     }
 
     /**
@@ -150,15 +162,31 @@ final class Webhook {
      */
     private boolean hasOpened(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
-        if (known == null || mayThinkCleared.contains(key) || (known.acknowledged() && !alarm.acknowledged())) {
+        if (alarm.shelved() != null) {
+            return false;
+        }
+        if (known == null || mayThinkCleared.contains(key) || callsAgain(known, alarm)) {
             return true;
         }
         return alarm.clearsItself()
                 ? known.id() != null
                         && known.building().equals(alarm.building())
                         && !known.id().equals(alarm.id())
-                : (known.count() != alarm.count() && !(known.acknowledged() && alarm.acknowledged()))
+                : (isRaisedAgain(known, alarm) && !(known.acknowledged() && alarm.acknowledged()))
                         || !known.subject().equals(alarm.subject())
                         || !known.text().equals(alarm.text());
+    }
+
+    private static boolean callsAgain(OpenAlarm known, OpenAlarm alarm) {
+        return known.shelved() != null
+                || (known.acknowledged() && !alarm.acknowledged())
+                || (alarm.active() && !known.active())
+                || (alarm.escalatedTo() != null && known.escalatedTo() == null);
+    }
+
+    /** A new reading within one cause raises the count too, and is no news. */
+    private static boolean isRaisedAgain(OpenAlarm known, OpenAlarm alarm) {
+        return known.count() != alarm.count()
+                && (alarm.raisedAt() == null || !alarm.raisedAt().equals(known.raisedAt()));
     }
 }

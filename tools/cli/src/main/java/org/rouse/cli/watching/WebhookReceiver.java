@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import okhttp3.Credentials;
 import okhttp3.HttpUrl;
 import okhttp3.MediaType;
@@ -22,6 +23,11 @@ final class WebhookReceiver {
     private final OkHttpClient http;
 
     WebhookReceiver(String text, Duration patience) {
+        this(text, List.of(), patience);
+    }
+
+    /** Each header is a line such as {@code Authorization: Bearer TOKEN}. No message repeats those either. */
+    WebhookReceiver(String text, List<String> headers, Duration patience) {
         HttpUrl url = HttpUrl.parse(text);
         if (url == null) {
             throw Exit.badInput("a webhook is an http or https URL, such as https://user:password@host:8443/alarms;"
@@ -33,6 +39,19 @@ final class WebhookReceiver {
         Request.Builder request = new Request.Builder().url(url);
         if (!url.username().isEmpty() || !url.password().isEmpty()) {
             request.header("Authorization", Credentials.basic(url.username(), url.password(), StandardCharsets.UTF_8));
+        }
+        for (int line = 0; line < headers.size(); line++) {
+            String header = headers.get(line).replace("\uFEFF", "").strip();
+            if (header.isEmpty() || header.startsWith("#")) {
+                continue;
+            }
+            if (!header.matches("[\\w-]+:[\\t -~]+")) {
+                throw Exit.badInput("line " + (line + 1)
+                        + " of the webhook's headers is not like 'Authorization: Bearer TOKEN', in ASCII");
+            }
+            request.header(
+                    header.substring(0, header.indexOf(':')),
+                    header.substring(header.indexOf(':') + 1).strip());
         }
         target = request.build();
         http = new OkHttpClient.Builder()

@@ -49,10 +49,12 @@ class AlarmWatchTest {
 
     private static Status.Building building(@Nullable String leader, long term, String... kinds) {
         List<Status.Alarm> alarms = Arrays.stream(kinds)
-                .map(kind -> new Status.Alarm(kind, "b1/x", "", null, "c1", 1, true, true, false, false, null, null))
+                .map(kind -> new Status.Alarm(
+                        kind, "b1/x", "", null, "c1", 1, true, true, false, false, null, null, null, null, null, null,
+                        null, null))
                 .toList();
         return new Status.Building(
                 "b1", null, false, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
-                alarms);
+                null, alarms, List.of(), List.of());
     }
 }

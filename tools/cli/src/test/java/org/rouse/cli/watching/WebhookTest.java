@@ -15,12 +15,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.OpenAlarm;
+import org.rouse.client.Status;
 
 @Timeout(60)
 class WebhookTest {
@@ -155,7 +157,13 @@ class WebhookTest {
                             false,
                             true,
                             "ann",
-                            "now")));
+                            "now",
+                            "high",
+                            "default",
+                            null,
+                            null,
+                            null,
+                            null)));
         }
         assertThat(bodies)
                 .hasSize(2)
@@ -223,8 +231,55 @@ class WebhookTest {
         }
     }
 
+    @Test
+    void anAlarmCallsAgainWhenItEscalatesOrLeavesTheShelfButNotForANewReadingOrWhileShelved() throws Exception {
+        Status.Shelving shelf = new Status.Shelving("1", "limit", "warm:b1/t", "ann", "defrosting", null);
+        for (OpenAlarm alarm : List.of(
+                warm(1, "t1", true, null, null),
+                warm(2, "t1", true, null, null),
+                warm(2, "t1", true, "on-call", null),
+                warm(2, "t1", false, "on-call", null),
+                warm(2, "t1", false, "on-call", shelf),
+                warm(3, "t2", true, "on-call", shelf),
+                warm(3, "t2", true, "on-call", null))) {
+            tell(Map.of("b1:1", alarm));
+        }
+        assertThat(bodies)
+                .extracting(body -> body.replaceAll(".*\"(\\w+)\":\\[\\{.*", "$1"))
+                .containsExactly("opened", "opened", "returned", "shelved", "opened");
+    }
+
+    private static OpenAlarm warm(
+            int count,
+            String raisedAt,
+            boolean active,
+            @Nullable String escalatedTo,
+            Status.@Nullable Shelving shelved) {
+        return new OpenAlarm(
+                "b1:1",
+                "b1",
+                "limit",
+                "warm:b1/t",
+                "",
+                null,
+                count,
+                false,
+                active,
+                false,
+                false,
+                null,
+                null,
+                "high",
+                "pharmacy",
+                escalatedTo,
+                null,
+                raisedAt,
+                shelved);
+    }
+
     private Webhook webhook(Duration patience) {
-        return new Webhook("http://127.0.0.1:" + server.getAddress().getPort() + "/", patience);
+        return new Webhook(
+                new WebhookReceiver("http://127.0.0.1:" + server.getAddress().getPort() + "/", patience));
     }
 
     private void tell(Map<String, OpenAlarm> seen) throws IOException, InterruptedException {

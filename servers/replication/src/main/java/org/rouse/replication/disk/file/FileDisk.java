@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -108,6 +110,18 @@ public final class FileDisk implements Disk, Closeable {
             channel.force(false);
         }
         return Files.readAllBytes(folder.resolve(file));
+    }
+
+    @Override
+    public byte[] read(String file, long offset, int length) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(folder.resolve(file).toFile(), "r")) {
+            byte[] bytes = new byte[length];
+            open.seek(offset);
+            open.readFully(bytes);
+            return bytes;
+        } catch (EOFException cutShort) {
+            throw new IOException(file + " has a missing end", cutShort);
+        }
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public long sizeBytes(String file) throws IOException {
-        return read(file).length;
+        return contents(file).length;
     }
 
     @Override
@@ -55,11 +55,24 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public byte[] read(String file) throws IOException {
+        return read(file, 0, contents(file).length);
+    }
+
+    @Override
+    public byte[] read(String file, long offset, int length) throws IOException {
+        Contents contents = contents(file);
+        if (offset + length > contents.length) {
+            throw new IOException(file + " has a missing end");
+        }
+        return Arrays.copyOfRange(contents.bytes, (int) offset, (int) offset + length);
+    }
+
+    private Contents contents(String file) throws IOException {
         Contents contents = files.get(file);
         if (contents == null) {
             throw new FileNotFoundException(file);
         }
-        return Arrays.copyOf(contents.bytes, contents.length);
+        return contents;
     }
 
     @Override

@@ -1,0 +1,131 @@
+package org.rouse.coordinator.trends;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rouse.shard.recording.Sight;
+import org.rouse.shard.recording.TrendSample;
+import org.rouse.tuples.Value;
+
+/** Plays a series beside its device's sight, and tells what a person would have seen from one tick up to another. */
+final class Playback {
+    private final TrendSample.Role role;
+    private final long since;
+    private final long until;
+    private final Viewer viewer;
+    private final ArrayDeque<TrendSample> forecasts = new ArrayDeque<>();
+    private @Nullable Value value;
+    private @Nullable Value shown;
+    private boolean isKnown;
+    private boolean isSeen = true;
+    private boolean hasBegun;
+    private long unseenUntil;
+
+    /** It is called in order of time, and first with the value at the start. */
+    interface Viewer {
+        /** The value from this tick on, or null for a gap. It is {@code carried} unless a sample brought it. */
+        void stands(long tick, @Nullable Value value, boolean carried);
+
+        void instant(long tick, Value value);
+    }
+
+    Playback(TrendSample.Role role, long since, long until, Viewer viewer) {
+        this.role = role;
+        this.since = since;
+        this.until = until;
+        this.viewer = viewer;
+    }
+
+    void play(List<TrendSample> samples, List<TrendSample> sights) {
+        int nextSight = 0;
+        for (TrendSample sample : samples) {
+            if (sample.tick() >= until) {
+                break;
+            }
+            nextSight = see(sights, nextSight, sample.tick());
+            reach(sample.tick());
+            take(sample);
+        }
+        see(sights, nextSight, until - 1);
+        reach(until - 1);
+    }
+
+    /** Follows the sights up to a tick, and gives the place of the next. Of those of one tick only the last counts. */
+    private int see(List<TrendSample> sights, int from, long tick) {
+        int next = from;
+        while (next < sights.size() && sights.get(next).tick() <= tick) {
+            TrendSample sight = sights.get(next++);
+            unseenUntil = Math.max(unseenUntil, dueTick(sight));
+            if (next == sights.size() || sights.get(next).tick() > sight.tick()) {
+                reach(sight.tick());
+                isSeen = sight.tick() >= unseenUntil
+                        && Sight.valueOf(sight.text()).shows(role);
+                show(sight.tick(), true, false);
+            }
+        }
+        return next;
+    }
+
+    private void reach(long tick) {
+        while (!forecasts.isEmpty() && dueTick(forecasts.element()) <= tick) {
+            TrendSample due = forecasts.remove();
+            beginBy(dueTick(due));
+            value = due.value();
+            show(dueTick(due), false, false);
+        }
+        beginBy(tick);
+    }
+
+    private void take(TrendSample sample) {
+        Value given = sample.value();
+        switch (sample.kind()) {
+            case VALUE -> {
+                // A reading that a device kept through an outage shows that it was observing.
+                boolean isReading = role == TrendSample.Role.SENSOR && given != null;
+                forecasts.clear();
+                value = given;
+                isKnown = true;
+                isSeen |= isReading;
+                show(sample.tick(), false, isReading);
+            }
+            case REMINDER -> {
+                if (given == null || !isKnown) {
+                    forecasts.clear();
+                    value = given;
+                    isKnown = false;
+                    show(sample.tick(), true, false);
+                }
+            }
+            case THEN -> forecasts.add(sample);
+            case INSTANT -> {
+                if (hasBegun) {
+                    viewer.instant(sample.tick(), requireNonNull(given));
+                }
+            }
+        }
+    }
+
+    private void beginBy(long tick) {
+        if (!hasBegun && tick >= since) {
+            hasBegun = true;
+            if (role != TrendSample.Role.EVENT) {
+                viewer.stands(since, shown, true);
+            }
+        }
+    }
+
+    private void show(long tick, boolean carried, boolean evenIfTheSame) {
+        Value visible = isSeen ? value : null;
+        if (hasBegun && (evenIfTheSame || !Objects.equals(visible, shown))) {
+            viewer.stands(tick, visible, carried && visible != null);
+        }
+        shown = visible;
+    }
+
+    private static long dueTick(TrendSample forecast) {
+        return forecast.tick() + forecast.delayTicks();
+    }
+}

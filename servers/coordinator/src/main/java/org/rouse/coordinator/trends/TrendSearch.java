@@ -1,0 +1,223 @@
+package org.rouse.coordinator.trends;
+
+import static java.util.Objects.requireNonNull;
+import static org.rouse.shard.recording.TrendSample.DAY_US;
+import static org.rouse.shard.recording.TrendSample.TICK_US;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.proto.BlockOutline;
+import org.rouse.coordinator.volumes.Volume;
+import org.rouse.coordinator.volumes.VolumeStore;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.TrendPage;
+import org.rouse.messages.proto.TrendQuery;
+import org.rouse.messages.proto.TrendRow;
+import org.rouse.rules.Names;
+import org.rouse.shard.recording.PointValues;
+import org.rouse.shard.recording.TrendSample;
+import org.rouse.shard.recording.TrendSample.Role;
+import org.rouse.shard.state.Plan;
+import org.rouse.tuples.Value;
+
+/** Finds one page of a device's trends, or of one point's. It reads the disk. */
+public final class TrendSearch {
+    private static final int MOST_ROWS = 10_000;
+    /** A page ends early rather than hold many more than these in memory. */
+    private static final int MOST_SAMPLES = 1 << 19;
+
+    private static final int MOST_READINGS_OF_A_NAME = 4;
+
+    private final VolumeStore.Contents<TrendSample> trends;
+    private final Subject subject;
+    private final long since;
+    private final long every;
+    private final SortedMap<String, List<TrendSample>> found = new TreeMap<>();
+    private long until;
+
+    /** The point is null for all of the device's. */
+    private record Subject(String device, @Nullable String point) {
+        boolean wants(String series) {
+            return series.startsWith(device)
+                    && series.startsWith(" ", device.length())
+                    && (point == null
+                            || Role.of(series) == Role.SIGHT
+                            || Role.point(series).equals(point));
+        }
+    }
+
+    private TrendSearch(VolumeStore.Contents<TrendSample> trends, Subject subject, TrendQuery query, long until) {
+        this.trends = trends;
+        this.subject = subject;
+        this.until = until;
+        since = query.getSinceUs() / TICK_US;
+        every = query.getEveryMs() * 1000 / TICK_US;
+    }
+
+    /** A device that has left the site, or has been renamed, is found under the name that it had. */
+    public static ShardReply answer(
+            VolumeStore.Contents<TrendSample> trends, TrendQuery query, Plan plan, long wallUs) {
+        long until = Math.min(
+                wallUs / TICK_US + 1,
+                query.getUntilUs() == 0 ? Long.MAX_VALUE : (query.getUntilUs() - 1) / TICK_US + 1);
+        List<Subject> readings = readingsOf(query.getName());
+        List<Subject> inSite = readings.stream()
+                .filter(subject -> plan.devices().containsKey(subject.device))
+                .limit(1)
+                .toList();
+        for (Subject subject : inSite.isEmpty() ? readings : inSite) {
+            TrendPage.Builder page = new TrendSearch(trends, subject, query, until)
+                    .page(plan.devices().get(subject.device));
+            if (page.getSeriesCount() > 0) {
+                return ShardReply.newBuilder()
+                        .setTrend(page.setIncomplete(!trends.whole())
+                                .setTimeZone(plan.source().getTimeZone()))
+                        .build();
+            }
+        }
+        String hint = inSite.isEmpty()
+                ? readings.stream()
+                        .map(subject -> plan.suggestion(subject.device))
+                        .filter(text -> !text.isEmpty())
+                        .findFirst()
+                        .orElse("")
+                : requireNonNull(plan.devices().get(inSite.get(0).device)).getPointsList().stream()
+                        .filter(point -> Role.of(point) != null)
+                        .map(PointSpec::getName)
+                        .collect(Collectors.joining(", ", "; the device has ", " and health"));
+        return ShardReply.newBuilder()
+                .setNotFound("there is no trend of " + Names.quoted(query.getName()) + " in that time" + hint)
+                .build();
+    }
+
+    /** A dot or a slash may be part of a device's name, or stand before a point's. */
+    private static List<Subject> readingsOf(String name) {
+        List<Subject> readings = new ArrayList<>(List.of(new Subject(name, null)));
+        for (int at = name.length() - 2; at > 0 && readings.size() < MOST_READINGS_OF_A_NAME; at--) {
+            if (name.charAt(at) == '.' || name.charAt(at) == '/') {
+                readings.add(new Subject(name.substring(0, at), name.substring(at + 1)));
+            }
+        }
+        return readings;
+    }
+
+    private TrendPage.Builder page(@Nullable DeviceSpec spec) {
+        long wanted = until;
+        if (spec != null) {
+            found.put(Role.HEALTH.series(subject.device, PointValues.HEALTH), new ArrayList<>());
+            for (PointSpec point : spec.getPointsList()) {
+                Role role = Role.of(point);
+                if (role != null) {
+                    found.put(role.series(subject.device, point.getName()), new ArrayList<>());
+                }
+            }
+            found.keySet().removeIf(series -> !subject.wants(series));
+        }
+        gather();
+        List<TrendSample> sights =
+                Objects.requireNonNullElse(found.remove(Role.SIGHT.series(subject.device, "")), List.of());
+        int share = Math.max(2, MOST_ROWS / Math.max(1, found.size()));
+        if (every > 0) {
+            until = Math.min(until, since + share * every);
+        } else {
+            found.values().forEach(samples -> samples.stream()
+                    .filter(sample -> sample.tick() > since)
+                    .skip(share)
+                    .findFirst()
+                    .ifPresent(beyond -> until = Math.min(until, beyond.tick())));
+        }
+        TrendPage.Builder page = TrendPage.newBuilder().setNextUs(until < wanted ? until * TICK_US : 0);
+        found.forEach((series, samples) -> page.addSeriesBuilder()
+                .setDevice(subject.device)
+                .setPoint(Role.point(series))
+                .setRole(Protos.word(Role.of(series)))
+                .addAllRows(since >= until ? List.of() : rows(Role.of(series), samples, sights)));
+        return page;
+    }
+
+    private List<TrendRow> rows(Role role, List<TrendSample> samples, List<TrendSample> sights) {
+        if (every > 0) {
+            IntervalRows intervals = new IntervalRows(since, every);
+            new Playback(role, since, until, intervals).play(samples, sights);
+            return intervals.upTo(until);
+        }
+        List<TrendRow> rows = new ArrayList<>();
+        Playback.Viewer changes = new Playback.Viewer() {
+            @Override
+            public void stands(long tick, @Nullable Value value, boolean carried) {
+                TrendRow.Builder row =
+                        TrendRow.newBuilder().setAtUs(tick * TICK_US).setCarried(carried);
+                rows.add((value == null ? row : row.setValue(Protos.data(value))).build());
+            }
+
+            @Override
+            public void instant(long tick, Value value) {
+                rows.add(TrendRow.newBuilder()
+                        .setAtUs(tick * TICK_US)
+                        .setValue(Protos.data(value))
+                        .setInstant(true)
+                        .build());
+            }
+        };
+        new Playback(role, since, until, changes).play(samples, sights);
+        return rows;
+    }
+
+    /** It starts with the day before, since that of the start may not have had its first entry yet. */
+    private void gather() {
+        long fromUs = (since * TICK_US / DAY_US - 1) * DAY_US;
+        List<Volume> volumes = trends.volumes().stream()
+                .filter(volume ->
+                        volume.outline().getBlockBytes() > 0 && volume.outline().getLatestUs() >= fromUs)
+                .toList();
+        long count = 0;
+        for (Volume volume : volumes) {
+            long first = volume.outline().getEarliestUs() / TICK_US;
+            if (count > MOST_SAMPLES && first > since + every) {
+                until = Math.min(until, first - (first - since) % Math.max(1, every));
+            }
+            if (first < until) {
+                count += read(volume);
+            }
+        }
+        TrendFormat.bySeries(trends.unwritten().stream()
+                        .filter(sample -> subject.wants(sample.series()))
+                        .toList())
+                .values()
+                .forEach(this::add);
+    }
+
+    private long read(Volume volume) {
+        String prefix = subject.device + " ";
+        List<BlockOutline> index = volume.index();
+        long count = 0;
+        for (int at = 0; at < index.size(); at++) {
+            String first = index.get(at).getFirstKey();
+            if (first.startsWith(prefix)
+                    || (first.compareTo(prefix) < 0
+                            && (at + 1 == index.size()
+                                    || index.get(at + 1).getFirstKey().compareTo(prefix) > 0))) {
+                for (TrendFormat.Stored stored : TrendFormat.read(volume, index.get(at))) {
+                    if (subject.wants(stored.series())) {
+                        List<TrendSample> samples = stored.samples();
+                        add(samples);
+                        count += samples.size();
+                    }
+                }
+            }
+        }
+        return count;
+    }
+
+    private void add(List<TrendSample> samples) {
+        TrendFormat.extend(found.computeIfAbsent(samples.get(0).series(), any -> new ArrayList<>()), samples);
+    }
+}

@@ -1,0 +1,296 @@
+package org.rouse.coordinator.volumes;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.proto.LogRange;
+import org.rouse.coordinator.proto.VolumeMessage;
+import org.rouse.coordinator.proto.VolumeOutline;
+import org.rouse.platform.Loop;
+
+/**
+ * One member's copy of the records of one sort that its group's log has given. It runs on the group's loop, and lasts as long as the node.
+ *
+ * <p>Records wait in memory until the next snapshot, since a replay of the log would give them again. They are on the disk before that snapshot is. A member
+ * that starts from another's snapshot has missed some: it is not <em>whole</em> until its {@link VolumeCopier} has fetched them, and says so.
+ * Every member derives the same records, so volumes may overlap, and nothing ever has to be taken back.
+ */
+public final class VolumeStore<T> {
+    private static final int MOST_WAITING = 1 << 16;
+
+    private final VolumeFormat<T> format;
+    private final Loop loop;
+    private final VolumeHost host;
+    private final Supplier<List<String>> members;
+    private final VolumeShelf shelf;
+    private final VolumeCopier copier;
+    /** The batches that the disk has yet to confirm. */
+    private final ArrayDeque<Batch<T>> writing = new ArrayDeque<>();
+    /** The newest of those, which no thread has given to the disk yet. */
+    private final Queue<Batch<T>> unencoded = new ConcurrentLinkedQueue<>();
+
+    private final List<Runnable> awaitingShelf = new ArrayList<>();
+    private final Object encoding = new Object();
+    private List<T> waiting = new ArrayList<>();
+    /** The entries that the waiting records come from. */
+    private final LogRange.Builder range = LogRange.newBuilder();
+    /** How many of the waiting records are of those entries. The rest are of the one that is being applied. */
+    private int settled;
+
+    private long firstSteadyUs;
+    private long steadyUs;
+    private long keepUs = Long.MAX_VALUE;
+    private boolean isShelfRead;
+    private boolean isShelfOpen;
+    private boolean hasLostAVolume;
+    private int starts;
+    private volatile boolean whole = true;
+
+    private record Batch<T>(VolumeOutline outline, List<T> records) {}
+
+    /** All that a store has at one moment, oldest first. */
+    public record Contents<T>(List<Volume> volumes, List<T> unwritten, boolean whole) {}
+
+    /** {@code members} names those who may hold volumes, or nobody while they may run a release that keeps none. */
+    public VolumeStore(
+            String group, VolumeFormat<T> format, Loop loop, VolumeHost host, Supplier<List<String>> members) {
+        this.format = format;
+        this.loop = loop;
+        this.host = host;
+        this.members = members;
+        shelf = new VolumeShelf(group, format, loop, host, () -> {
+            hasLostAVolume = true;
+            seekTheRest();
+        });
+        copier = new VolumeCopier(format.name() + "/" + group, this, shelf, loop, host, members);
+        host.background.execute(this::encodeAll);
+    }
+
+    /** Whether others may have records that this member has yet to copy. Any thread may ask. */
+    public boolean isCopying() {
+        return !whole && !members.get().isEmpty();
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    public void keepFor(Duration time) {
+        keepUs = time.toSeconds() * 1_000_000;
+    }
+
+    public void add(T record) {
+        waiting.add(record);
+    }
+
+    /** The records of every entry up to this one have been added. */
+    public void reached(int epoch, long index, long entrySteadyUs) {
+        if (epoch != range.getEpoch()) {
+            List<T> newest = waiting.subList(settled, waiting.size());
+            List<T> ofThisEntry = new ArrayList<>(newest);
+            newest.clear();
+            endBatch();
+            waiting = ofThisEntry;
+            range.setEpoch(epoch);
+        }
+        firstSteadyUs = range.getLast() == range.getAfter() ? entrySteadyUs : firstSteadyUs;
+        steadyUs = entrySteadyUs;
+        range.setLast(index);
+        settled = waiting.size();
+        if (waiting.size() >= MOST_WAITING) {
+            endBatch();
+        }
+    }
+
+    /** The same snapshot, which now follows the records of its entries on the disk's bulk lane. */
+    public <S> Supplier<S> before(Supplier<S> snapshot) {
+        endBatch();
+        return () -> {
+            encodeAll();
+            return snapshot.get();
+        };
+    }
+
+    /** The member goes on from a snapshot at this index, or from nothing. The task is run if records from before may be missing here. */
+    public void startAt(int epoch, long index, long snapshotSteadyUs, Runnable ifLacking) {
+        endBatch();
+        steadyUs = snapshotSteadyUs;
+        firstSteadyUs = snapshotSteadyUs;
+        if (index == range.getLast() && epoch == range.getEpoch()) {
+            return;
+        }
+        // Later on, the files may be of a past that a forced recovery has undone.
+        boolean isFromOwnDisk = starts == 0 && range.getLast() == 0;
+        LogRange start = range.setEpoch(epoch).setAfter(index).setLast(index).build();
+        int number = ++starts;
+        whole = false;
+        copier.stop();
+        whenOpen(() -> {
+            if (number == starts) {
+                whole = index == 0
+                        || (isFromOwnDisk
+                                && shelf.volumes().stream()
+                                        .anyMatch(volume -> Coverage.contains(
+                                                volume.outline().getWholeThroughList(), start)));
+                if (!whole) {
+                    ifLacking.run();
+                }
+                // Even a member that was whole asks, in case a file has gone since.
+                if (index > 0) {
+                    copier.start(index);
+                }
+            }
+        });
+    }
+
+    /** The node no longer holds the group. */
+    public void leave() {
+        startAt(0, 0, 0, () -> {});
+        if (!format.isIrreplaceable()) {
+            whenOpen(shelf::clear);
+        }
+    }
+
+    /** Deletes some of the oldest. */
+    public void giveUpSpace() {
+        if (format.isIrreplaceable()) {
+            throw new IllegalStateException("the " + format.name() + " is never given up");
+        }
+        shelf.giveUpSpace();
+    }
+
+    /** Does the work in the background, and answers on the loop: with null if it met damage or an internal error, and is worth asking for again. */
+    public <R> void read(Function<Contents<T>, R> work, Consumer<@Nullable R> answer) {
+        whenOpen(() -> {
+            List<T> unwritten = new ArrayList<>();
+            writing.forEach(batch -> unwritten.addAll(batch.records));
+            unwritten.addAll(waiting);
+            boolean isAll = whole && !hasLostAVolume;
+            shelf.read(shelf.volumes(), volumes -> work.apply(new Contents<>(volumes, unwritten, isAll)), answer);
+        });
+    }
+
+    /** The entries whose records it has, or will have from its own log. */
+    List<LogRange> holdings() {
+        return Coverage.joined(Stream.concat(
+                Stream.concat(shelf.ranges(), unwrittenRanges().stream()),
+                Stream.of(range.clone().setLast(Long.MAX_VALUE).build())));
+    }
+
+    /** For a member that has all the volumes here. */
+    VolumeMessage.Offer standing(List<LogRange> held) {
+        boolean hasMore = !Coverage.contains(held, unwrittenRanges());
+        if (hasMore) {
+            endBatch();
+        }
+        return VolumeMessage.Offer.newBuilder()
+                .setWriting(hasMore || !isShelfOpen)
+                .setWhole(whole)
+                .setReached(range.getLast())
+                .build();
+    }
+
+    /** Nobody has more to give. */
+    void copied(boolean fromOthers) {
+        if (!whole) {
+            whole = true;
+            // Even an empty batch, so that the next life of this node knows that it is whole.
+            writeBatch();
+        }
+        if (fromOthers) {
+            hasLostAVolume = false;
+            shelf.deleteUnreadable();
+        }
+    }
+
+    /** Another member has shown something that this one lacks. */
+    void lacks() {
+        whole = false;
+    }
+
+    private void seekTheRest() {
+        whole = false;
+        copier.start(range.getLast());
+    }
+
+    private List<LogRange> unwrittenRanges() {
+        return Stream.concat(writing.stream().map(batch -> batch.outline.getRanges(0)), Stream.of(range.build()))
+                .toList();
+    }
+
+    private void whenOpen(Runnable task) {
+        if (isShelfOpen) {
+            task.run();
+        } else {
+            awaitingShelf.add(task);
+        }
+    }
+
+    private void endBatch() {
+        if (range.getLast() > range.getAfter() || !waiting.isEmpty()) {
+            writeBatch();
+        }
+    }
+
+    private void writeBatch() {
+        VolumeOutline.Builder outline = VolumeOutline.newBuilder()
+                .addRanges(range.build())
+                .setFirstSteadyUs(firstSteadyUs)
+                .setLastSteadyUs(steadyUs);
+        if (whole) {
+            outline.addWholeThrough(range.clone().clearAfter());
+        }
+        Batch<T> batch = new Batch<>(outline.build(), waiting);
+        waiting = new ArrayList<>();
+        settled = 0;
+        range.setAfter(range.getLast());
+        writing.add(batch);
+        unencoded.add(batch);
+        host.background.execute(this::encodeAll);
+    }
+
+    /** Batches reach the disk in order, whichever thread comes first. */
+    private void encodeAll() {
+        synchronized (encoding) {
+            if (!isShelfRead) {
+                isShelfRead = true;
+                shelf.open(() -> {
+                    isShelfOpen = true;
+                    awaitingShelf.forEach(Runnable::run);
+                    awaitingShelf.clear();
+                });
+            }
+            for (Batch<T> batch = unencoded.peek(); batch != null; batch = unencoded.peek()) {
+                shelf.write(Volume.Draft.of(batch.outline.toBuilder(), format.encode(batch.records)), this::written);
+                unencoded.remove();
+            }
+        }
+    }
+
+    /** The node stops on the disk's own thread, before a snapshot can take the place of the log that still has the records. */
+    private void written(Volume volume, @Nullable IOException failure) {
+        if (failure != null && format.isIrreplaceable()) {
+            host.fatal.accept("the " + format.name() + " cannot be written (" + failure.getMessage()
+                    + "); free some space or replace the disk, then start this node again");
+            return;
+        }
+        loop.execute(() -> {
+            writing.remove();
+            if (failure == null) {
+                shelf.expire(keepUs, steadyUs);
+                shelf.add(volume);
+            } else {
+                seekTheRest();
+            }
+        });
+    }
+}

@@ -1,0 +1,133 @@
+package org.rouse.coordinator.trends;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.coordinator.volumes.LoneStore.START_US;
+import static org.rouse.shard.recording.TrendSample.TICK_US;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.volumes.LoneStore;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.TrendPage;
+import org.rouse.messages.proto.TrendQuery;
+import org.rouse.messages.proto.TrendRow;
+import org.rouse.shard.recording.TrendSample;
+import org.rouse.shard.state.ShardState;
+import org.rouse.tuples.Value;
+
+class TrendStoreTest {
+    private static final List<Value> ODD_VALUES = List.of(
+            Value.of(true),
+            Value.of(false),
+            Value.of(""),
+            Value.of("größe"),
+            Value.of(new BigDecimal("999999999.999999999")),
+            Value.of(new BigDecimal("-999999999.999999999")),
+            Value.of(new BigDecimal("0.0000000001")),
+            Value.of(Long.MIN_VALUE + 1),
+            Value.of(1_000_000_000));
+
+    private final LoneStore<TrendSample> lone = new LoneStore<>(new TrendFormat());
+
+    /** The model is a list. Several samples may share a tick, and a replay of the log repeats the latest. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void everyReadingComesBackOnceExactlyAndInOrder(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<TrendSample> log = new ArrayList<>();
+        List<TrendRow> model = new ArrayList<>(
+                List.of(TrendRow.newBuilder().setAtUs(START_US).setCarried(true).build()));
+        long tick = 0;
+        for (int count = 0; count < 40_000; count++) {
+            boolean isOdd = random.nextInt(20) == 0;
+            tick += isOdd ? 1 : random.nextInt(3);
+            Value value = isOdd
+                    ? ODD_VALUES.get(random.nextInt(ODD_VALUES.size()))
+                    : Value.of(BigDecimal.valueOf(count - 20_000, 2));
+            String device = List.of("b1/co", "b1/co2", "b1/co2-b").get(random.nextInt(3));
+            log.add(reading(device, tick, value));
+            if (device.equals("b1/co2")) {
+                model.add(TrendRow.newBuilder()
+                        .setAtUs(START_US + tick * TICK_US)
+                        .setValue(Protos.data(value))
+                        .build());
+            }
+            lone.apply(log.subList(count, count + 1));
+            if (random.nextInt(400) == 0) {
+                lone.snapshot();
+                lone.apply(log.subList(Math.max(0, log.size() - random.nextInt(2) * random.nextInt(900)), log.size()));
+            }
+        }
+        assertThat(rows(0, tick + 1, 0)).isEqualTo(model);
+    }
+
+    @Test
+    void anIntervalsMeanIsWeightedByTimeAndLeavesOutItsGap() {
+        lone.apply(List.of(
+                reading("b1/co2", -50, Value.of(10)),
+                reading("b1/co2", 10, Value.of(40)),
+                reading("b1/co2", 40, null),
+                reading("b1/co2", 250, Value.of(7))));
+        assertThat(rows(0, 300, 10_000))
+                .extracting(row -> Stream.of(row.getLeast(), row.getMean(), row.getGreatest())
+                                .filter(value -> row.hasValue())
+                                .map(Protos::value)
+                                .toList()
+                        + " for " + row.getObservedMs())
+                .containsExactly("[10, 32.5, 40] for 4000", "[] for 0", "[7, 7, 7] for 5000");
+    }
+
+    @Test
+    void aTemperatureThatIsReportedEveryFewMinutesTakesUnderFourBytesASample() {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] hundredths = random.longs(1_000, 1_800, 2_600).toArray();
+        int samples = 64 * 4_000;
+        for (int count = 1; count <= samples; count++) {
+            int room = random.nextInt(hundredths.length);
+            hundredths[room] += random.nextInt(-30, 31);
+            lone.apply(List.of(reading(
+                    "b1/floor-" + room / 100 + "/room-" + room + "/stat",
+                    count * 3L + random.nextInt(3),
+                    Value.of(BigDecimal.valueOf(hundredths[room], 2)))));
+            if (count % 4_000 == 0) {
+                lone.snapshot();
+            }
+        }
+        assertThat(lone.disk.usedBytes()).isLessThan(4L * samples);
+    }
+
+    private List<TrendRow> rows(long since, long until, long everyMs) {
+        List<TrendRow> rows = new ArrayList<>();
+        TrendQuery.Builder query = TrendQuery.newBuilder()
+                .setName("b1/co2.ppm")
+                .setSinceUs(START_US + since * TICK_US)
+                .setUntilUs(START_US + until * TICK_US)
+                .setEveryMs(everyMs);
+        while (query.getSinceUs() != 0) {
+            TrendPage page = lone.read(trends ->
+                            TrendSearch.answer(trends, query.build(), new ShardState().plan(), Long.MAX_VALUE / 2))
+                    .getTrend();
+            page.getSeries(0).getRowsList().stream()
+                    .skip(rows.isEmpty() || everyMs > 0 ? 0 : 1)
+                    .forEach(rows::add);
+            query.setSinceUs(page.getNextUs());
+        }
+        return rows;
+    }
+
+    private static TrendSample reading(String device, long tick, @Nullable Value value) {
+        return TrendSample.of(
+                TrendSample.Role.SENSOR.series(device, "ppm"),
+                START_US / TICK_US + tick,
+                TrendSample.Kind.VALUE,
+                value == null ? null : Protos.data(value),
+                0);
+    }
+}

@@ -1,0 +1,145 @@
+package org.rouse.shard.clients;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.AlarmPolicySpec;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Shelving;
+import org.rouse.platform.Loop;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.AlarmsChanged;
+import org.rouse.shard.proto.Excursion;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.AlarmPolicies;
+import org.rouse.shard.state.Excursions;
+import org.rouse.shard.state.ShardState;
+
+/** Logs what time does to alarms: a limit's delay passes, a shelving ends, or an alarm that nobody has acknowledged escalates. */
+final class AlarmTimers {
+    private static final int MOST_AT_ONCE = 500;
+    private static final long LEAST_WAIT_US = 10_000;
+
+    private final Tenure tenure;
+    private final Runnable onDue;
+    /** It is the loop's own, since one of the agenda's would keep the building from resting. */
+    private Loop.Timer timer = () -> {};
+
+    private long armedUs = Long.MAX_VALUE;
+    /** When each alarm that has an escalation is due for it, on the steady clock. */
+    private Map<Calling, Long> escalations = Map.of();
+
+    private long seenChanges = -1;
+    private long seenVersion;
+    private long nextEscalationUs = Long.MAX_VALUE;
+
+    private record Calling(long id, long conditionId, long sinceWallUs, long afterMs) {}
+
+    /** {@code onDue} must call {@link #run}. */
+    AlarmTimers(Tenure tenure, Runnable onDue) {
+        this.tenure = tenure;
+        this.onDue = onDue;
+    }
+
+    /** {@code changes} rises with each change to an alarm or a shelving. */
+    void run(long changes) {
+        long nowUs = tenure.steadyUs();
+        long nextUs = Math.min(raiseLimits(nowUs), endShelvings(nowUs));
+        BuildingPlan plan = tenure.plan().source();
+        if (changes != seenChanges || plan.getVersion() != seenVersion || nowUs >= nextEscalationUs) {
+            seenChanges = changes;
+            seenVersion = plan.getVersion();
+            nextEscalationUs = plan.getAlarmPoliciesCount() == 0 ? Long.MAX_VALUE : escalate(plan, nowUs);
+        }
+        nextUs = Math.min(nextUs, nextEscalationUs);
+        if (nextUs != armedUs) {
+            timer.cancel();
+            armedUs = nextUs;
+            timer = nextUs == Long.MAX_VALUE
+                    ? () -> {}
+                    : tenure.loop().after(Math.max(LEAST_WAIT_US, nextUs - nowUs), () -> {
+                        armedUs = Long.MAX_VALUE;
+                        tenure.agenda().run(onDue);
+                    });
+        }
+    }
+
+    /** Like the other two, it gives the time at which it next has work. */
+    private long raiseLimits(long nowUs) {
+        long nextUs = Long.MAX_VALUE;
+        int raised = 0;
+        for (Excursion excursion : tenure.state().excursions().all()) {
+            long dueUs = excursion.getOver() ? Math.min(nowUs, excursion.getDueSteadyUs()) : excursion.getDueSteadyUs();
+            if (dueUs <= nowUs && raised++ < MOST_AT_ONCE) {
+                tenure.log()
+                        .record(Fact.newBuilder()
+                                .setRaised(Alarm.newBuilder()
+                                        .setKind(Excursions.ALARM_KIND)
+                                        .setSubject(excursion.getLimit())
+                                        .setText(excursion.getText())
+                                        .setSinceUs(tenure.wallUs(dueUs))
+                                        .setCauseEnded(excursion.getOver())));
+            } else {
+                nextUs = Math.min(nextUs, dueUs);
+            }
+        }
+        return nextUs;
+    }
+
+    private long endShelvings(long nowUs) {
+        long nextUs = Long.MAX_VALUE;
+        for (Shelving shelving : List.copyOf(tenure.state().shelvedAlarms().all())) {
+            if (shelving.getUntilSteadyUs() <= nowUs) {
+                ShelveOrders.end(
+                        tenure,
+                        shelving,
+                        Acknowledge.newBuilder().setWhy("its time is up").build());
+            } else {
+                nextUs = Math.min(nextUs, shelving.getUntilSteadyUs());
+            }
+        }
+        return nextUs;
+    }
+
+    /** A new leader has only the date to tell how long an alarm has waited. A wrong date can bring an escalation on, and delay it by its own time at most. */
+    private long escalate(BuildingPlan plan, long nowUs) {
+        ShardState state = tenure.state();
+        Map<Calling, Long> waiting = new HashMap<>();
+        AlarmsChanged.Builder due = AlarmsChanged.newBuilder();
+        Stream.concat(state.conditions().all().stream(), state.alarms().all().stream())
+                .filter(alarm -> !alarm.hasAcknowledged()
+                        && alarm.getEscalatedTo().isEmpty()
+                        && state.shelvedAlarms().of(alarm) == null)
+                .forEach(alarm -> {
+                    AlarmPolicySpec policy = AlarmPolicies.of(alarm, plan);
+                    if (policy.getEscalateTo().isEmpty()) {
+                        return;
+                    }
+                    Calling calling = new Calling(
+                            alarm.getId(),
+                            alarm.getConditionId(),
+                            alarm.getUnacknowledgedUs() != 0 ? alarm.getUnacknowledgedUs() : alarm.getSinceUs(),
+                            policy.getEscalateAfterMs());
+                    long waitedUs = calling.sinceWallUs == 0
+                            ? 0
+                            : Math.max(0, tenure.loop().wallUs() - calling.sinceWallUs);
+                    long dueUs = escalations.getOrDefault(calling, nowUs - waitedUs + calling.afterMs * 1000);
+                    if (dueUs > nowUs || due.getEscalatedCount() == MOST_AT_ONCE) {
+                        waiting.put(calling, dueUs);
+                    } else {
+                        due.addEscalatedBuilder()
+                                .setId(alarm.getId())
+                                .setConditionId(alarm.getConditionId())
+                                .setEscalatedTo(policy.getEscalateTo());
+                    }
+                });
+        escalations = waiting;
+        if (due.getEscalatedCount() > 0) {
+            tenure.log().record(Fact.newBuilder().setAlarmsChanged(due));
+        }
+        return waiting.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,94 @@
+package org.rouse.shard.clients;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.AlarmIds;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Shelve;
+import org.rouse.messages.proto.Shelving;
+import org.rouse.rules.Durations;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.AlarmsChanged;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.ShelvedAlarms;
+
+/** Shelves alarms, and takes them off the shelf. Each goes into the audit. */
+final class ShelveOrders {
+    private static final int MOST_SHELVED = 2_000;
+
+    private ShelveOrders() {}
+
+    /** The alarm is null if it is not open. Gives the answer if it refuses. */
+    static @Nullable ShardReply obey(Tenure tenure, Shelve order, @Nullable Alarm alarm) {
+        ShardReply.Builder refusal = ShardReply.newBuilder();
+        Acknowledge asker = order.getAlarm();
+        String id = AlarmIds.text(asker);
+        ShelvedAlarms shelved = tenure.state().shelvedAlarms();
+        Shelving known = alarm != null
+                ? shelved.of(alarm)
+                : shelved.all().stream()
+                        .filter(one -> one.getId().equals(id))
+                        .findFirst()
+                        .orElse(null);
+        if (tenure.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
+            return refusal.setMistake("no alarm can be shelved until every coordinator is upgraded")
+                    .build();
+        }
+        if (alarm == null && known == null) {
+            return refusal.setNotFound(
+                            "no alarm " + id + " is open or shelved in " + tenure.building() + "; it may have cleared")
+                    .build();
+        }
+        if (order.getForMs() == 0) {
+            if (known != null) {
+                end(tenure, known, asker);
+            }
+            return null;
+        }
+        if (asker.getWhy().isBlank()) {
+            return refusal.setMistake("an alarm is shelved only with a reason; give --why")
+                    .build();
+        }
+        if (known == null && shelved.all().size() >= MOST_SHELVED) {
+            return refusal.setMistake(tenure.building() + " has " + MOST_SHELVED
+                            + " shelved alarms, which is the most; unshelve some")
+                    .build();
+        }
+        Shelving.Builder shelving = alarm == null
+                ? requireNonNull(known).toBuilder()
+                : Shelving.newBuilder()
+                        .setKind(alarm.getKind())
+                        .setSubject(alarm.getSubject())
+                        .setId(id);
+        record(
+                tenure,
+                shelving.setBy(asker.getBy())
+                        .setWhy(asker.getWhy())
+                        .setUntilSteadyUs(tenure.steadyUs() + order.getForMs() * 1000),
+                asker,
+                "shelve",
+                ", for " + Durations.print(Duration.ofMillis(order.getForMs())));
+        return null;
+    }
+
+    static void end(Tenure tenure, Shelving shelving, Acknowledge asker) {
+        record(tenure, shelving.toBuilder().clearUntilSteadyUs(), asker, "unshelve", "");
+    }
+
+    private static void record(Tenure tenure, Shelving.Builder shelving, Acknowledge asker, String verb, String time) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setAlarmsChanged(AlarmsChanged.newBuilder().addShelved(shelving)));
+        tenure.recordAction(
+                asker.getBy(),
+                asker.getWhy(),
+                verb,
+                shelving.getSubject(),
+                "alarm " + tenure.building() + ":" + shelving.getId() + ", " + shelving.getKind() + time);
+    }
+}

@@ -1,0 +1,359 @@
+package org.rouse.shard.recording;
+
+import static java.util.Objects.requireNonNull;
+import static org.rouse.shard.recording.TrendSample.DAY_US;
+import static org.rouse.shard.recording.TrendSample.TICK_US;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.Skipped;
+import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Fitness;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Prepared;
+import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.recording.TrendSample.Kind;
+import org.rouse.shard.recording.TrendSample.Role;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.ShardState;
+
+/** Turns committed facts into the samples of each reading, output in force and change of health, and of the times when nobody could see them. */
+final class TrendRecorder {
+    /** Ages are rounded and leaders' clocks differ, so a time may seem to run back. One that runs back further is a clock that was set. */
+    private static final long MOST_SLIP_TICKS = 300_000_000 / TICK_US;
+
+    private final Consumer<TrendSample> trends;
+    private Map<String, Watched> devices = new HashMap<>();
+    private long steadyUs;
+    private long wallUs;
+    private long nowTick;
+    private long previousTick;
+    /** What the fact that is being applied is about to wipe from the state. */
+    private long heardUs;
+
+    private List<Op> resolvedOps = List.of();
+    private Map<String, Optional<ValueData>> formerValues = Map.of();
+
+    /** A device, with the names of its series by its points' indexes. */
+    private static final class Watched {
+        final DeviceSpec spec;
+        final String[] series;
+        long sampledTick;
+
+        Watched(DeviceSpec spec) {
+            this.spec = spec;
+            series = spec.getPointsList().stream()
+                    .map(point -> Objects.requireNonNullElse(Role.of(point), Role.EVENT)
+                            .series(spec.getName(), point.getName()))
+                    .toArray(String[]::new);
+        }
+    }
+
+    TrendRecorder(Consumer<TrendSample> trends) {
+        this.trends = trends;
+    }
+
+    void startAt(long newSteadyUs, long newWallUs) {
+        devices = new HashMap<>();
+        steadyUs = newSteadyUs;
+        wallUs = newWallUs;
+        nowTick = wallUs / TICK_US;
+    }
+
+    void beginEntry(long newSteadyUs, long newWallUs, ShardState state) {
+        boolean isAnotherDay = newWallUs / DAY_US != wallUs / DAY_US;
+        steadyUs = newSteadyUs;
+        wallUs = newWallUs;
+        previousTick = nowTick;
+        nowTick = inOrder(wallUs / TICK_US, nowTick);
+        if (isAnotherDay) {
+            repeatAll(state);
+        }
+    }
+
+    void before(Fact fact, ShardState state) {
+        switch (fact.getKindCase()) {
+            case SAMPLED -> {
+                Sample sample = fact.getSampled().getSample();
+                if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
+                    String device = fact.getSampled().getDevice();
+boolean wentOnObserving = sample.getNumber() == 1 && !state.device(device).joinedBlind();
+heardUs = wentOnObserving ? 0 : heardUs(state, device);
+                }
+            }
+            case RESOLVED -> {
+                Prepared prepared = state.prepared(fact.getResolved().getTxn());
+                resolvedOps = prepared != null && fact.getResolved().getCommit() ? prepared.getOpsList() : List.of();
+            }
+            case INSTALLED, MENDING -> {
+                if (!fact.getMending().getOrder().hasLoadPage()) {
+                    formerValues = values(state);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    void after(Fact fact, ShardState state) {
+        switch (fact.getKindCase()) {
+            case SAMPLED -> sampled(fact.getSampled(), state);
+            case RESOLVED -> committed(resolvedOps, state);
+            case JOINED -> outputs(fact.getJoined().getDevice(), state);
+            case HOLD_DATED -> outputs(fact.getHoldDated().getDevice(), state);
+            case DROPPED -> outputs(fact.getDropped().getDevice(), state);
+            case DIAGNOSED -> diagnosed(fact.getDiagnosed().getEntry().getTuple(), state);
+            case INSTALLED, MENDING -> {
+                if (!fact.getMending().getOrder().hasLoadPage()) {
+                    changedWhole(state);
+                }
+            }
+            case TOOK_OVER -> {
+                if (fact.getTookOver().getAfterOutage()) {
+                    for (String device : state.plan().devices().keySet()) {
+                        unseen(device, previousTick + 1, nowTick);
+                        see(device, Sight.of(state, device), nowTick);
+                    }
+                }
+            }
+            default -> {}
+        }
+        if (fact.getMending().getOrder().hasPause()) {
+            state.plan().devices().keySet().forEach(device -> see(device, Sight.NOTHING, nowTick + 1));
+        }
+    }
+
+    void committed(List<Op> ops, ShardState state) {
+        for (int at = 0; at < ops.size(); at++) {
+            Op op = ops.get(at);
+            Watched device = op.getStage() == 0 && Ops.writes(op) ? watched(op.getBag(), state) : null;
+            if (device == null) {
+                continue;
+            }
+            TupleData tuple = op.getEntry().getTuple();
+            String name = tuple.getFields(0).getText();
+            for (int index = 0; index < device.series.length; index++) {
+                PointSpec point = device.spec.getPoints(index);
+                if (point.getRole() != PointSpec.Role.ACTUATOR
+                        || !point.getName().equals(name)) {
+                    continue;
+                }
+                if (op.getVerb() == Verb.PUT
+                        && state.device(op.getBag()).holds().isEmpty()) {
+                    add(device.series[index], nowTick, Kind.VALUE, tuple.getFields(1));
+                } else {
+                    output(device, index, state);
+                }
+            }
+        }
+    }
+
+    void repeatAll(ShardState state) {
+        values(state).forEach((series, value) -> {
+            if (Role.of(series) != Role.OUTPUT) {
+                value.ifPresent(known -> add(series, nowTick, Kind.REMINDER, known));
+            }
+        });
+        for (String device : state.plan().devices().keySet()) {
+            outputs(device, state);
+            see(device, Sight.of(state, device), nowTick);
+        }
+    }
+
+    private void sampled(Sampled sampled, ShardState state) {
+        String name = sampled.getDevice();
+        Watched device = watched(name, state);
+        if (device == null) {
+            return;
+        }
+        Sample sample = sampled.getSample();
+        long earlierTick = device.sampledTick;
+        long tick = inOrder(tick(sampled.getTakenSteadyUs()), earlierTick);
+        device.sampledTick = tick;
+        if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
+            if (heardUs != 0) {
+                unseen(name, Math.max(tick(heardUs), earlierTick) + 1, tick);
+            }
+            see(name, Sight.READINGS, tick);
+            see(name, Sight.of(state, name) == Sight.ALL ? Sight.ALL : Sight.READINGS, nowTick);
+            outputs(name, state);
+        }
+        int index = sample.getPoint();
+        if (index < 0 || index >= device.series.length) {
+            return;
+        }
+        String series = device.series[index];
+        PointSpec.Role role = device.spec.getPoints(index).getRole();
+        boolean isReading = sample.getKind() == Sample.Kind.READING && sample.hasValue();
+        if (role == PointSpec.Role.SENSOR && isReading) {
+            if (sample.hasSkipped()) {
+                skipped(series, sample.getSkipped(), tick, earlierTick);
+            }
+            add(series, tick, Kind.VALUE, sample.getValue());
+        } else if (role == PointSpec.Role.SENSOR && sample.getKind() == Sample.Kind.NO_READING) {
+            add(series, tick, Kind.VALUE, null);
+        } else if (role == PointSpec.Role.SENSOR && sample.getKind() == Sample.Kind.OVERFLOW) {
+            add(series, tick, Kind.REMINDER, null);
+        } else if (role == PointSpec.Role.EVENT && isReading) {
+            add(series, tick, Kind.INSTANT, sample.getValue());
+        } else if (role == PointSpec.Role.ACTUATOR && isReading) {
+            output(device, index, state);
+        }
+    }
+
+    /** Of readings that were replaced on their way, only the extremes are known, and not when they were taken. */
+    private void skipped(String series, Skipped summary, long tick, long earlierTick) {
+        long fromTick = Math.min(tick, inOrder(tick - summary.getSpanMs() * 1000L / TICK_US, earlierTick));
+        add(series, fromTick, Kind.VALUE, null);
+        Stream.of(summary.getLeast(), summary.getGreatest())
+                .distinct()
+                .forEach(value -> add(series, fromTick, Kind.INSTANT, value));
+    }
+
+    /** Silence is noticed late, so its gap begins where the device was last heard. */
+    private void diagnosed(TupleData tuple, ShardState state) {
+        String device = tuple.getFields(0).getText();
+        Fitness health = HealthFacts.shown(state, device);
+        add(Role.HEALTH.series(device, PointValues.HEALTH), nowTick, Kind.VALUE, tuple.getFields(1));
+        if ((health == Fitness.SILENT || health == Fitness.UNREACHABLE) && heardUs(state, device) != 0) {
+            unseen(device, tick(heardUs(state, device)) + 1, nowTick);
+        }
+        see(device, Sight.of(state, device), nowTick);
+    }
+
+    /** After a new site or a restore, which may add, remove, rename or reset any point. */
+    private void changedWhole(ShardState state) {
+        Map<String, Watched> former = devices;
+        devices = new HashMap<>();
+        values(state).forEach((series, value) -> {
+            Optional<ValueData> before = formerValues.getOrDefault(series, Optional.empty());
+            formerValues.remove(series);
+            if (Role.of(series) == Role.SENSOR && !value.equals(before)) {
+                add(series, nowTick, Kind.REMINDER, null);
+                value.ifPresent(known -> add(series, nowTick, Kind.REMINDER, known));
+            } else if (!value.equals(before)) {
+                add(series, nowTick, Kind.VALUE, value.orElse(null));
+            }
+        });
+        formerValues.keySet().forEach(series -> add(series, nowTick, Kind.REMINDER, null));
+        formerValues = Map.of();
+        for (String name : state.plan().devices().keySet()) {
+            Watched earlier = former.get(name);
+            if (earlier == null) {
+                see(name, Sight.of(state, name), nowTick);
+            } else {
+                requireNonNull(devices.get(name)).sampledTick = earlier.sampledTick;
+            }
+            if (!state.device(name).holds().isEmpty()) {
+                outputs(name, state);
+            }
+        }
+    }
+
+    /** Of every series that can have a lasting value. */
+    private Map<String, Optional<ValueData>> values(ShardState state) {
+        Map<String, Optional<ValueData>> values = new LinkedHashMap<>();
+        for (String name : state.plan().devices().keySet()) {
+            Watched device = requireNonNull(watched(name, state));
+            for (int index = 0; index < device.series.length; index++) {
+                PointSpec point = device.spec.getPoints(index);
+                if (point.getRole() == PointSpec.Role.SENSOR) {
+                    values.put(
+                            device.series[index], Optional.ofNullable(PointValues.inBag(state, name, point.getName())));
+                } else if (point.getRole() == PointSpec.Role.ACTUATOR) {
+                    values.put(
+                            device.series[index],
+                            Optional.ofNullable(PointValues.inForce(state, name, point.getName(), steadyUs)
+                                    .get(0)
+                                    .value()));
+                }
+            }
+            values.put(
+                    Role.HEALTH.series(name, PointValues.HEALTH),
+                    Optional.ofNullable(HealthFacts.shown(state, name)).map(health -> text(health.toString())));
+        }
+        return values;
+    }
+
+    private void outputs(String name, ShardState state) {
+        Watched device = watched(name, state);
+        for (int index = 0; device != null && index < device.series.length; index++) {
+            if (device.spec.getPoints(index).getRole() == PointSpec.Role.ACTUATOR) {
+                output(device, index, state);
+            }
+        }
+    }
+
+    private void output(Watched device, int index, ShardState state) {
+        for (PointValues.Stand stand : PointValues.inForce(
+                state, device.spec.getName(), device.spec.getPoints(index).getName(), steadyUs)) {
+            trends.accept(TrendSample.of(
+                    device.series[index],
+                    nowTick,
+                    stand.fromUs() == steadyUs ? Kind.VALUE : Kind.THEN,
+                    stand.value(),
+                    (stand.fromUs() - steadyUs + TICK_US / 2) / TICK_US));
+        }
+    }
+
+    /** Hindsight overrules whatever was recorded of the device's sight in that time. */
+    private void unseen(String device, long fromTick, long untilTick) {
+        if (fromTick < untilTick) {
+            trends.accept(TrendSample.of(
+                    Role.SIGHT.series(device, ""),
+                    fromTick,
+                    Kind.THEN,
+                    text(Sight.NOTHING.name()),
+                    untilTick - fromTick));
+        }
+    }
+
+    private void see(String device, Sight sight, long tick) {
+        add(Role.SIGHT.series(device, ""), tick, Kind.VALUE, text(sight.name()));
+    }
+
+    private void add(String series, long tick, Kind kind, @Nullable ValueData value) {
+        trends.accept(TrendSample.of(series, tick, kind, value, 0));
+    }
+
+    private @Nullable Watched watched(String name, ShardState state) {
+        Watched device = devices.get(name);
+        DeviceSpec spec = device == null ? state.plan().devices().get(name) : null;
+        if (spec != null) {
+            device = new Watched(spec);
+            devices.put(spec.getName(), device);
+        }
+        return device;
+    }
+
+    private long tick(long atSteadyUs) {
+        return (wallUs - (steadyUs - atSteadyUs)) / TICK_US;
+    }
+
+    private static long heardUs(ShardState state, String device) {
+        DeviceState known = state.device(device);
+        return known.quietSinceUs() != 0 ? known.quietSinceUs() : known.sampledUs();
+    }
+
+    private static long inOrder(long tick, long earlierTick) {
+        return tick < earlierTick && tick > earlierTick - MOST_SLIP_TICKS ? earlierTick : tick;
+    }
+
+    private static ValueData text(String text) {
+        return ValueData.newBuilder().setText(text).build();
+    }
+}

@@ -1,0 +1,93 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.AuditQuery;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Shelve;
+import org.rouse.scenario.Fault;
+import org.rouse.site.SiteFiles;
+
+class LimitAlarmOutageTest {
+    private static final String TABLE = "alarm,for,point,above,delay,deadband\nstuffy,b1/co2,ppm,800,1m,50\n";
+
+    @Test
+    void anExcursionThatBeganAndEndedWithoutAGatewayRaisesItsAlarmAfterwards(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.withoutGateways(() -> {
+            for (int seconds : List.of(30, 90, 30)) {
+                shop.sample("b1/co2", "ppm", 900);
+                shop.pass(seconds);
+                shop.sample("b1/co2", "ppm", 400);
+            }
+        });
+        shop.pass(60);
+        assertThat(alarms(shop))
+                .singleElement()
+                .extracting(Alarm::getCount, Alarm::getCauseEnded)
+                .containsExactly(1L, true);
+    }
+
+    @Test
+    void aShelvedAlarmComesBackFromABackupAndItsWholeLifeIsInTheAudit(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.sample("b1/co2", "ppm", 900);
+        shop.pass(60);
+        Acknowledge.Builder order = Acknowledge.newBuilder()
+                .setAlarm(alarms(shop).get(0).getId())
+                .setBy("ann")
+                .setWhy("a party");
+        shop.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setShelve(Shelve.newBuilder().setAlarm(order).setForMs(300_000)));
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Fault.Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+        shop.pass(100);
+        assertThat(alarms(shop))
+                .singleElement()
+                .extracting(Alarm::getCount, alarm -> alarm.getShelved().getWhy())
+                .containsExactly(1L, "a party");
+
+        shop.pass(200);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setAcknowledge(order.setAlarm(alarms(shop).get(0).getId())));
+        assertThat(shop.ask(
+                                "b1",
+                                ShardRequest.newBuilder()
+                                        .setAudit(AuditQuery.newBuilder().setName("stuffy")))
+                        .getAudit()
+                        .getRecordsList())
+                .extracting(record ->
+                        record.getAlarm().getChange() + record.getAction().getVerb())
+                .containsExactly("raised", "shelve", "unshelve", "returned", "acknowledge", "closed");
+    }
+
+    private static Workshop withTheTable(Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        Map<String, String> files = new HashMap<>(shop.files().files());
+        files.put(SiteFiles.ALARMS, TABLE);
+        shop.apply(SiteFiles.of(files));
+        return shop;
+    }
+
+    private static List<Alarm> alarms(Workshop shop) {
+        return shop.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
+                .filter(alarm -> alarm.getKind().equals("limit"))
+                .toList();
+    }
+}

@@ -1,0 +1,45 @@
+package org.rouse.rules;
+
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** How soon an alarm needs a person, the worst first. {@code toString} gives the word that people see. */
+public enum Severity {
+    CRITICAL("blocked disk-full error expired halted interlock missed paused radio unguarded unheard unserved"),
+    HIGH("apart dropped exempted in-doubt limit overdue raised safety stale-vote too-slow unworkable"),
+    MEDIUM(
+            "backup crowded discarded fault handover hold-ended kept mismatch orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),
+    LOW("battery disabled disk-low expiring history-full low-battery mixed-releases out-of-service settings");
+
+    private static final Map<String, Severity> USUAL = new TreeMap<>();
+
+    static {
+        for (Severity severity : values()) {
+            Stream.of(severity.kinds.split(" ")).forEach(kind -> USUAL.put(kind, severity));
+        }
+    }
+
+    private final String kinds;
+
+    Severity(String kinds) {
+        this.kinds = kinds;
+    }
+
+    /** Of a kind of alarm for which the site says nothing. */
+    public static Severity usual(String kind) {
+        return USUAL.getOrDefault(kind, MEDIUM);
+    }
+
+    public static Set<String> kindsOfAlarm() {
+        return Collections.unmodifiableSet(USUAL.keySet());
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
