@@ -47,6 +47,9 @@ class AuditTest(test_edits.SmallSite):
         self.assertEqual(len(week), len({row["time"] + row["zone"] for row in week}))
         self.assertGreater(len(week), 7 * 24 * 60)
         self.assertIn("the device has speed and health", self.run_rouse("trend", "h/fan.sped").stderr)
+        rules = self.folder / "site/rules/a.rules"
+        rules.write_text(rules.read_text().replace('"damper", 0', '"damper", 5'))
+        self.assertRegex(self.run_rouse("replay", "site").stdout, r"output +h/vav.damper .* 5 instead of 0 from")
         self.assertIn("is not a time", self.run_rouse("audit", "--since", "01/05/2027").stderr)
 
 

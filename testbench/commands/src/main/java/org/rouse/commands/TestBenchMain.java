@@ -20,6 +20,7 @@ public final class TestBenchMain {
         commands.put("demo", DemoCommand.class);
         commands.putAll(Main.commands());
         commands.put("test", TestCommand.class);
+        commands.put("replay", ReplayCommand.class);
         commands.put("devices", DevicesCommand.class);
         commands.put("generate", GenerateCommand.class);
         commands.put("run", RunCommand.class);

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -54,6 +55,9 @@ final class BenchSite {
 
     /** Told after each step that a test could see: a logged fact, or the move of an output. */
     Runnable onChange = () -> {};
+
+    /** Told of each move of a device's output. */
+    BiConsumer<String, Tuple> onMove = (device, output) -> {};
 
     long moves;
     long commitsAndAlarms;
@@ -200,6 +204,7 @@ final class BenchSite {
 
     private void moved(String device, Tuple output) {
         moves++;
+        onMove.accept(device, output);
         clock.noteNews();
         timeline.add("  " + device + " moves to " + output);
         onChange.run();

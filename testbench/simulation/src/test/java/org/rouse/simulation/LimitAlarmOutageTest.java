@@ -74,7 +74,7 @@ class LimitAlarmOutageTest {
                         .getRecordsList())
                 .extracting(record ->
                         record.getAlarm().getChange() + record.getAction().getVerb())
-                .containsExactly("raised", "shelve", "unshelve", "returned", "acknowledge", "closed");
+                .containsExactly("raised", "shelve", "restored", "unshelve", "returned", "acknowledge", "closed");
     }
 
     private static Workshop withTheTable(Path folder) throws IOException {

@@ -308,7 +308,8 @@ public final class RouseClient {
         order.putAll(value == null ? Map.of("reset", true) : Map.of("value", value));
         order.putAll(except == null ? Map.of() : Map.of("except", except));
         return call("POST", "/v1/settings", order, TRY, Duration.ZERO, Answer.class);
-}
+    }
+
     public Records records() {
         return new Records(this);
     }

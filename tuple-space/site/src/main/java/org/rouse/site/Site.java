@@ -16,6 +16,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.SiteMap;
+import org.rouse.tuples.Tuple;
 
 /** A site that has been checked, with its templates and globs expanded. Lists keep the order of the files. */
 public final class Site {
@@ -44,7 +45,8 @@ public final class Site {
             Set<String> needingVersion4,
             ZoneId timeZone,
             Retention retention,
-            AlarmTable alarms,
+            List<AlarmLimit> alarmLimits,
+            List<AlarmPolicy> alarmPolicies,
             Map<String, Residence> residences,
             List<Mistake> warnings) {
         this.gateways = List.copyOf(gateways);
@@ -55,8 +57,8 @@ public final class Site {
         this.needingVersion4 = Set.copyOf(needingVersion4);
         this.timeZone = timeZone;
         this.retention = retention;
-        alarmLimits = alarms.limits();
-        alarmPolicies = alarms.policies();
+        this.alarmLimits = alarmLimits;
+        this.alarmPolicies = alarmPolicies;
         siteMap = new StatedSites(residences, bags.stream().map(StoreBag::name).collect(Collectors.toSet()));
         this.residences = Collections.unmodifiableMap(residences);
         this.warnings = List.copyOf(warnings);
@@ -71,6 +73,40 @@ public final class Site {
         devices.forEach(device -> buildings.add(device.building()));
         bags.forEach(bag -> buildings.add(Names.building(bag.name())));
         return buildings;
+    }
+
+    /**
+     * A site of only these devices and store bags, and these rules, interlocks and limit alarms, which must name no others.
+     *
+     * @param names each after its sort, as in {@code rule purge}, {@code interlock NAME} or {@code limit NAME}
+     * @param contents the tuples that some of the store bags start with
+     */
+    public Site only(Set<String> bagNames, Set<String> names, Map<String, List<Tuple>> contents) {
+        return new Site(
+                gateways,
+                devices.stream()
+                        .filter(device -> bagNames.contains(device.name()))
+                        .toList(),
+                bags.stream()
+                        .filter(bag -> bagNames.contains(bag.name()))
+                        .map(bag -> new StoreBag(
+                                bag.name(), contents.getOrDefault(bag.name(), bag.holds()), bag.derivation()))
+                        .toList(),
+                rules.stream()
+                        .filter(rule -> names.contains("rule " + rule.name()))
+                        .toList(),
+                interlocks.stream()
+                        .filter(interlock -> names.contains("interlock " + interlock.name()))
+                        .toList(),
+                needingVersion4,
+                timeZone,
+                retention,
+                alarmLimits.stream()
+                        .filter(limit -> names.contains("limit " + limit.name()))
+                        .toList(),
+                List.of(),
+                Map.of(),
+                List.of());
     }
 
     public List<SiteGateway> gateways() {

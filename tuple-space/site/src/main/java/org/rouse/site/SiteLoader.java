@@ -84,7 +84,8 @@ public final class SiteLoader {
                 book.needingVersion4(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 settings.retention(),
-                alarms,
+                alarms.limits(),
+                alarms.policies(),
                 buildings.residences(),
                 warnings.inOrder());
     }

@@ -101,13 +101,17 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
     }
 
     /** A member that starts from a snapshot adds reminders of its own, which would hide that its other samples are repeats. One after a value says nothing. */
-private static List<TrendSample> withoutIdleReminders(List<TrendSample> run) {
-int end = run.size();
-while (end > 1 && run.get(end - 1).kind() == TrendSample.Kind.REMINDER && run.get(end - 1).form() != TrendSample.Form.NONE) { end--; }
-return run.get(end - 1).kind() == TrendSample.Kind.VALUE ? run.subList(0, end) : run;
-}
+    private static List<TrendSample> withoutIdleReminders(List<TrendSample> run) {
+        int end = run.size();
+        while (end > 1
+                && run.get(end - 1).kind() == TrendSample.Kind.REMINDER
+                && run.get(end - 1).form() != TrendSample.Form.NONE) {
+            end--;
+        }
+        return run.get(end - 1).kind() == TrendSample.Kind.VALUE ? run.subList(0, end) : run;
+    }
 
-/** How many of the last of one tick's earlier samples the later ones repeat. */
+    /** How many of the last of one tick's earlier samples the later ones repeat. */
     private static int overlap(List<TrendSample> earlier, List<TrendSample> later) {
         if (Collections.indexOfSubList(later, earlier) >= 0) {
             return earlier.size();

@@ -13,8 +13,10 @@ import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Derivation;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.proto.Decided;
@@ -61,7 +63,8 @@ public final class AuditRecorder {
     }
 
     /** Either is null if the alarm was not open. What a person did to it has an action of its own. */
-    void alarmChanged(@Nullable Alarm before, @Nullable Alarm after, ShardState state, boolean isRestoring, long wallUs) {
+    void alarmChanged(
+            @Nullable Alarm before, @Nullable Alarm after, ShardState state, boolean isRestoring, long wallUs) {
         String change = isRestoring && before == null ? "restored" : change(before, after);
         if (change != null) {
             audit.accept(at(wallUs)
@@ -90,7 +93,8 @@ public final class AuditRecorder {
     /** A program may pass thousands of tuples a second through store bags, and six years of those would fill any disk. */
     private static boolean belongs(Decision decision, Urgency urgency) {
         if (urgency == Urgency.SAFETY) {
-            return true;
+            return decision.getReason() != Reason.WATCHING
+                    && !decision.getRule().equals(Derivation.AUTHOR);
         }
         if (decision.hasRule()) {
             return urgency == Urgency.MANUAL && decision.getRule().equals(Owners.TIME_IS_UP);

@@ -13,7 +13,7 @@ public final class FactRecorder {
     private final TrendRecorder trends;
     private long wallUs;
     private long steadyUs;
-private boolean isRestoring;
+    private boolean isRestoring;
 
     public FactRecorder(String building, Consumer<AuditRecord> audit, Consumer<TrendSample> trends) {
         this.audit = new AuditRecorder(building, audit);
@@ -41,7 +41,8 @@ private boolean isRestoring;
     }
 
     public void before(Fact fact, ShardState state) {
-        isRestoring = fact.hasMending(); trends.before(fact, state);
+        isRestoring = fact.hasMending();
+        trends.before(fact, state);
     }
 
     public void after(Fact fact, ShardState state) {

@@ -92,8 +92,9 @@ final class TrendRecorder {
                 Sample sample = fact.getSampled().getSample();
                 if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
                     String device = fact.getSampled().getDevice();
-boolean wentOnObserving = sample.getNumber() == 1 && !state.device(device).joinedBlind();
-heardUs = wentOnObserving ? 0 : heardUs(state, device);
+                    boolean wentOnObserving =
+                            sample.getNumber() == 1 && !state.device(device).joinedBlind();
+                    heardUs = wentOnObserving ? 0 : heardUs(state, device);
                 }
             }
             case RESOLVED -> {

@@ -272,9 +272,11 @@ public final class DeviceState {
     }
 
     /** Whether it last joined because it had lost its memory or was replaced, and not after a pause. */
-public boolean joinedBlind() { return joinedBlind; }
+    public boolean joinedBlind() {
+        return joinedBlind;
+    }
 
-public boolean unfit() {
+    public boolean unfit() {
         return condition == Sample.Kind.UNFIT || condition == Sample.Kind.OVERRIDDEN;
     }
 

@@ -40,11 +40,17 @@ public final class Answers {
         return text.toString();
     }
 
-    public static String op(Answer.Op op) {
-        return (op.stage() == null ? "" : "then ") + op.op() + " " + op.bag()
+    /** As a transaction would have it. */
+    public static String line(Answer.Op op) {
+        return op.op() + " " + op.bag()
                 + (op.tuple().isEmpty() ? "" : " " + tuple(op.tuple()))
                 + (op.forMs() == null ? "" : " for " + Durations.print(Duration.ofMillis(op.forMs())))
-                + (op.owner() == null ? "" : " as " + op.owner())
+                + (op.owner() == null ? "" : " as " + op.owner());
+    }
+
+    public static String op(Answer.Op op) {
+        return (op.stage() == null ? "" : "then ")
+                + line(op)
                 + (op.priority() == null ? "" : " at the priority " + op.priority())
                 + (op.preempts() ? ", for the safety put" : "")
                 + (op.endsNothing() ? ", which found no such hold and released nothing" : "")

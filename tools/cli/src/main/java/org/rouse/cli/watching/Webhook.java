@@ -129,7 +129,8 @@ final class Webhook {
     }
 
     private synchronized void accepted(News news) {
-        most = Math.min(MOST_IN_A_POST, 2 * most);
+        // Slowly, since each post that is too large costs a second.
+        most = Math.min(MOST_IN_A_POST, most + 1 + most / 8);
         if (isRepeat) {
             failedAlone.clear();
         }

@@ -1,0 +1,197 @@
+package org.rouse.sequences;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardCondition;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
+import org.rouse.rules.Derivation;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Names;
+import org.rouse.rules.Owners;
+import org.rouse.rules.Priority;
+import org.rouse.site.Point;
+import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
+import org.rouse.tuples.Value;
+
+/** Plays what devices reported, and what people commanded, to one version of some rules, and keeps what those did. */
+public final class ReplayRun {
+    /** Two runs may take a few steps more or less to reach the same output. */
+    private static final long SAME_MOMENT_US = 250_000;
+
+    private final Site site;
+    private final BenchSite bench;
+    private final Instant since;
+    private final long endUs;
+    private final Map<String, NavigableMap<Long, Value>> outputs = new TreeMap<>();
+    private final Map<List<String>, Long> counts = new HashMap<>();
+    private long commands;
+
+    /** Something from outside the rules. */
+    public sealed interface Input {
+        Instant at();
+    }
+
+    /** A reading or an event; or, with no point, the device's health. */
+    public record Reported(
+            Instant at, String device, @Nullable String point, Value value) implements Input {}
+
+    /** One line of a person's transaction. */
+    public record Commanded(Instant at, String device, Priority priority, String line) implements Input {}
+
+    /**
+     * One way in which two runs differ.
+     *
+     * @param kind {@code output}, {@code rule} or {@code alarm}, whose moves, commits or raisings are counted
+     * @param first of an output: when it first stood at another value, with both values; and for how long it did in all
+     */
+    public record Difference(
+            String kind,
+            String subject,
+            long inForce,
+            long edited,
+            @Nullable String first,
+            @Nullable String wasValue,
+            @Nullable String editedValue,
+            long apartMs) {}
+
+    /** The inputs are in order of time. */
+    public ReplayRun(Site site, List<Input> inputs, Instant since, Instant until) {
+        this.site = site;
+        this.since = since.truncatedTo(ChronoUnit.SECONDS);
+        endUs = ChronoUnit.MICROS.between(this.since, until);
+        bench = new BenchSite(new SitePlans(site), Set.of(), this.since.atZone(site.timeZone()));
+        site.devices().forEach(device -> device.points().stream()
+                .filter(point -> point.role() == Point.Role.ACTUATOR)
+                .forEach(point -> Optional.ofNullable(point.initial())
+                        .ifPresent(initial ->
+                                course(device.name() + "." + point.name()).put(0L, initial))));
+        bench.onMove = (device, output) -> {
+            String name = device + "." + ((Value.Text) output.get(0)).text();
+            course(name).put(bench.clock.nowUs(), output.get(1));
+            counts.merge(List.of("output", name), 1L, Long::sum);
+        };
+        bench.onDecision = decision -> {
+            if (decision.getOutcome() == Outcome.COMMITTED
+                    && decision.hasRule()
+                    && !List.of(Derivation.AUTHOR, Owners.TIME_IS_UP).contains(decision.getRule())) {
+                counts.merge(List.of("rule", decision.getRule()), 1L, Long::sum);
+            }
+        };
+        Map<Boolean, List<Input>> isThereAtFirst = inputs.stream()
+                .collect(Collectors.partitioningBy(input ->
+                        !input.at().isAfter(since) && input instanceof Reported report && report.point != null));
+        requireNonNull(isThereAtFirst.get(true)).forEach(this::play);
+        bench.start();
+        for (Input input : requireNonNull(isThereAtFirst.get(false))) {
+            bench.runUntil(ChronoUnit.MICROS.between(this.since, input.at()), () -> false);
+            play(input);
+            bench.clock.noteNews();
+        }
+        bench.runUntil(endUs, () -> false);
+        bench.alarms().stream()
+                .filter(alarm -> alarm.getId() != 0)
+                .forEach(alarm -> counts.merge(
+                        List.of("alarm", alarm.getKind() + " " + alarm.getSubject()), alarm.getCount(), Long::sum));
+    }
+
+    public List<Difference> against(ReplayRun edited) {
+        Set<List<String>> all = new HashSet<>(counts.keySet());
+        all.addAll(edited.counts.keySet());
+        return all.stream()
+                .map(key -> difference(key, edited))
+                .filter(found -> found.inForce != found.edited || found.first != null)
+                .toList();
+    }
+
+    private Difference difference(List<String> key, ReplayRun edited) {
+        String name = key.get(1);
+        TreeSet<Long> times = new TreeSet<>(List.of(endUs));
+        if (key.get(0).equals("output")) {
+            times.addAll(course(name).keySet());
+            times.addAll(edited.course(name).keySet());
+        }
+        Long firstUs = null;
+        long apartUs = 0;
+        for (long atUs : times.headSet(endUs)) {
+            long forUs = requireNonNull(times.higher(atUs)) - atUs;
+            if (forUs > SAME_MOMENT_US && !valueAt(name, atUs).equals(edited.valueAt(name, atUs))) {
+                firstUs = firstUs == null ? Long.valueOf(atUs) : firstUs;
+                apartUs += forUs;
+            }
+        }
+        long was = counts.getOrDefault(key, 0L);
+        long becomes = edited.counts.getOrDefault(key, 0L);
+        return firstUs == null
+                ? new Difference(key.get(0), name, was, becomes, null, null, null, 0)
+                : new Difference(
+                        key.get(0),
+                        name,
+                        was,
+                        becomes,
+                        since.plus(firstUs, ChronoUnit.MICROS).toString(),
+                        valueAt(name, firstUs),
+                        edited.valueAt(name, firstUs),
+                        apartUs / 1000);
+    }
+
+    private String valueAt(String output, long atUs) {
+        Map.Entry<Long, Value> last = course(output).floorEntry(atUs);
+        return last == null ? "no command" : last.getValue().toString();
+    }
+
+    private NavigableMap<Long, Value> course(String output) {
+        return outputs.computeIfAbsent(output, any -> new TreeMap<>());
+    }
+
+    /** What concerns a device or a point that this version lacks is passed over. */
+    private void play(Input input) {
+        if (input instanceof Commanded command && site.device(command.device) != null) {
+            Submit.Builder submit = Submit.newBuilder()
+                    .setKey("command-" + ++commands)
+                    .setLines(command.line)
+                    .setUrgency(Protos.urgency(command.priority))
+                    .setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
+            bench.building(Names.building(command.device))
+                    .shard
+                    .request(ShardRequest.newBuilder().setSubmit(submit).build(), reply -> {});
+        } else if (input instanceof Reported report) {
+            SiteDevice device = site.device(report.device);
+            if (device != null && report.point == null) {
+                become(report.device, requireNonNull(Fitness.of(report.value)));
+            } else if (device != null
+                    && report.point != null
+                    && device.points().stream()
+                            .anyMatch(point -> point.name().equals(report.point)
+                                    && List.of(Point.Role.SENSOR, Point.Role.EVENT)
+                                            .contains(point.role()))) {
+                bench.device(report.device).sense(report.point, report.value);
+            }
+        }
+    }
+
+    private void become(String device, Fitness health) {
+        switch (health) {
+            case OK, LOW_BATTERY, OVERRIDE, FAULT -> bench.setCondition(device, BoardCondition.valueOf(health.name()));
+            case SILENT -> bench.setCondition(device, null);
+            default -> {}
+        }
+    }
+}

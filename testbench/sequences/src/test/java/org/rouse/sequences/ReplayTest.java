@@ -1,0 +1,98 @@
+package org.rouse.sequences;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.rules.Priority;
+import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import org.rouse.tuples.Value;
+
+class ReplayTest {
+    private static final Instant START = Instant.parse("2027-01-04T00:00:00Z");
+    private static final String RULES = """
+        bag b/demand
+        rule high; when; rd b/co2 ("ppm", > 1000); do; put b/demand (80); end
+        rule low; when; rd b/co2 ("ppm", < 600); do; put b/demand (0); end
+        rule drive; when; get b/demand (?speed); do; put b/fan ("speed", ?speed); end
+        rule light; when; rd b/co2 ("ppm", > 700); do; put b/lamp ("on", 1); end
+        """;
+
+    @Test
+    void anEditsScopeHasTheRulesThatItFeedsAndNotThoseThatOnlyShareItsSensor() {
+        assertThat(ReplayScope.between(site(RULES), site("# a comment\n" + RULES)))
+                .isEmpty();
+        assertThat(ReplayScope.between(site(RULES), site(RULES.replace("1000", "800"))))
+                .singleElement()
+                .extracting(ReplayScope::names)
+                .isEqualTo(Set.of("rule high", "rule low", "rule drive"));
+    }
+
+    /** The model is a switch with two thresholds, which a seed gives a reading each minute. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aLowerThresholdRunsTheFanForAsMuchLongerAsTheReadingsSay(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<ReplayRun.Input> inputs = new ArrayList<>();
+        boolean runs = false;
+        boolean wouldRun = false;
+        long apartMs = 0;
+        for (int minute = 0; minute < 240; minute++) {
+            int ppm = minute == 0 ? 400 : random.nextInt(400, 1_200);
+            inputs.add(new ReplayRun.Reported(START.plusSeconds(60L * minute), "b/co2", "ppm", Value.of(ppm)));
+            runs = ppm > 1_000 || (runs && ppm >= 600);
+            wouldRun = ppm > 800 || (wouldRun && ppm >= 600);
+            apartMs += runs == wouldRun ? 0 : 60_000;
+        }
+        assertThat(outputs(inputs).get(0).apartMs()).isBetween(apartMs - 1_000, apartMs + 1_000);
+    }
+
+    @Test
+    void anOutputThatAPersonHeldDiffersOnlyOnceTheHoldIsOver() {
+        assertThat(outputs(List.of(
+                        new ReplayRun.Commanded(
+                                START.plusSeconds(60),
+                                "b/fan",
+                                Priority.MANUAL,
+                                "hold b/fan (\"speed\", 5) for 1h as client"),
+                        new ReplayRun.Reported(START.plusSeconds(120), "b/co2", "ppm", Value.of(900)))))
+                .singleElement()
+                .satisfies(found -> {
+                    assertThat(found.first()).startsWith("2027-01-04T01:01:0");
+                    assertThat(found.wasValue() + " " + found.editedValue()).isEqualTo("0 80");
+                });
+    }
+
+    private static List<ReplayRun.Difference> outputs(List<ReplayRun.Input> inputs) {
+        List<Site> sites = List.of(site(RULES), site(RULES.replace("1000", "800")));
+        ReplayScope scope = ReplayScope.between(sites.get(0), sites.get(1)).get(0);
+        List<ReplayRun> runs = sites.stream()
+                .map(site -> new ReplayRun(
+                        site.only(scope.bags(), scope.names(), Map.of()), inputs, START, START.plusSeconds(240 * 60)))
+                .toList();
+        return runs.get(0).against(runs.get(1)).stream()
+                .filter(found -> found.kind().equals("output"))
+                .toList();
+    }
+
+    private static Site site(String rules) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                SiteFiles.GATEWAYS,
+                "gateway\nb/gw\n",
+                SiteFiles.DEVICES,
+                "device,gateway,wake_period_s,on_demand,allowance_ua\nb/co2,b/gw,5,yes,6000\nb/fan,b/gw,5,yes,6000\nb/lamp,b/gw,5,yes,6000\n",
+                SiteFiles.POINTS,
+                "device,point,role,type,initial\nb/co2,ppm,sensor,number,400\nb/fan,speed,actuator,number,0\nb/lamp,on,actuator,number,0\n",
+                "rules/a.rules",
+                rules)));
+    }
+}
