@@ -29,6 +29,18 @@ The log gained no fact, only a description of each bag in the plan. The other op
 | Changing a setting | any transaction, judged where it binds | A request of its own would need its own keys, revocation and audit. |
 | One building first | a site whose files hold both texts | Plans of two versions in the catalog would be compiled into one by a restore. |
 
+## Costs
+
+Microseconds of processor time for `AggregateTally` to take one random reading and give its tuples, from one run on a busy machine. The commit that follows does not depend on the glob.
+
+| devices | 10 | 1,000 | 100,000 |
+|---|---|---|---|
+| `avg` | 0.8 | 1.2 | 2.0 |
+| `max` | 0.2 | 0.7 | 1.8 |
+
+`rouse test` still plays every step that changes something. On the same machine it took 8.7 s of processor time for the week of `lead-lag-by-hours`, 4.4 s for `g36-vav`,
+and 2.4 s for `airlock`, which has no loop.
+
 ## What went wrong
 
 - The first examples ended the leader: the pass that gives each variable one name renamed `elapsed`, since no line binds it.
