@@ -30,6 +30,7 @@
     <module>servers/node</module>
     <module>tools/client</module>
     <module>tools/mqtt</module>
+    <module>tools/importer</module>
     <module>testbench/known-bugs</module>
     <module>testbench/scenario</module>
     <module>testbench/record</module>
@@ -217,6 +218,11 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-importer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

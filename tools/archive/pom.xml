@@ -89,8 +89,20 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <excludeGroupIds>org.rouse.testbench</excludeGroupIds>
+                  <excludeGroupIds>org.rouse.testbench,org.eclipse.rdf4j</excludeGroupIds>
                   <outputDirectory>${launcher.jars}</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>rdf</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <includeGroupIds>org.eclipse.rdf4j</includeGroupIds>
+                  <outputDirectory>${launcher.jars}/rdf</outputDirectory>
                 </configuration>
               </execution>
               <execution>

@@ -24,6 +24,10 @@
       <artifactId>rouse-mqtt</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-importer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.squareup.okhttp3</groupId>
       <artifactId>okhttp-jvm</artifactId>
       <version>5.5.1</version>

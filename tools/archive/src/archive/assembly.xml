@@ -37,7 +37,16 @@
       <useProjectArtifact>false</useProjectArtifact>
       <excludes>
         <exclude>org.rouse.testbench:*</exclude>
+        <exclude>org.eclipse.rdf4j:*</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/rdf</outputDirectory>
+      <scope>runtime</scope>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>org.eclipse.rdf4j:*</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>lib/testbench</outputDirectory>

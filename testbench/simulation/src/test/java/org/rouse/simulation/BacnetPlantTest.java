@@ -29,7 +29,6 @@ import org.rouse.platform.VirtualClock;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.MemoryRecorder;
 import org.rouse.scenario.Fault.Action;
-import org.rouse.simulation.equipment.DrivePoint;
 import org.rouse.simulation.equipment.SimulatedController;
 import org.rouse.simulation.equipment.SimulatedController.Habits;
 import org.rouse.simulation.equipment.SimulatedController.Support;
@@ -241,7 +240,7 @@ class BacnetPlantTest {
         assertThat(stranger.slotsWritten()).isEmpty();
     }
 
-    private static final class Ahu implements SimulatedDrive.Observer {
+    private static final class Ahu {
         final VirtualClock clock = new VirtualClock(0);
         final SimulatedController controller;
         final WiredCampus site;
@@ -288,7 +287,8 @@ class BacnetPlantTest {
             IntStream.range(0, 100)
                     .forEach(index ->
                             objects.add(new SimulatedObject("in-" + index, BacnetType.ANALOG_INPUT, index, false)));
-            return new SimulatedController(clock, new SplittableRandom(1), device, objects, habits, this);
+            return new SimulatedController(
+                    clock, new SplittableRandom(1), device, objects, habits, new SimulatedDrive.Observer() {});
         }
 
         void pass(int seconds) {
@@ -351,14 +351,5 @@ class BacnetPlantTest {
                     .getContents()
                     .getBags(0);
         }
-
-        @Override
-        public void written(String point, long sentUs, double written, double stands) {}
-
-        @Override
-        public void changed(String point, double stands) {}
-
-        @Override
-        public void shown(DrivePoint point, long readUs) {}
     }
 }

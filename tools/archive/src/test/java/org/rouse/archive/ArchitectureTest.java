@@ -52,7 +52,8 @@ class ArchitectureTest {
             node: api modbus bacnet tether
             client:
             mqtt: client platform
-            cli: node mqtt
+            importer: bacnet
+            cli: node mqtt importer
             scenario: site
             record: tuples
             hardware: device tether scenario record

@@ -40,6 +40,8 @@ import org.rouse.cli.nodes.TokenCommand;
 import org.rouse.cli.site.ApplyCommand;
 import org.rouse.cli.site.CheckCommand;
 import org.rouse.cli.site.DisableCommand;
+import org.rouse.cli.site.DiscoverCommand;
+import org.rouse.cli.site.ImportCommand;
 import org.rouse.cli.site.KeysCommand;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
@@ -103,6 +105,8 @@ public final class Main {
         commands.put("init", InitCommand.class);
         commands.put("coordinator", CoordinatorCommand.class);
         commands.put("gateway", GatewayCommand.class);
+        commands.put("discover", DiscoverCommand.class);
+        commands.put("import", ImportCommand.class);
         commands.put("check", CheckCommand.class);
         commands.put("plan", PlanCommand.class);
         commands.put("apply", ApplyCommand.class);

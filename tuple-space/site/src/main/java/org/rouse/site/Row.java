@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
@@ -76,7 +77,14 @@ public final class Row {
         }
     }
 
-    int whole(String column, int least, int most) {
+    /** The cells to the right of a column, as far as the last that is not empty. */
+    public List<String> cellsAfter(String column) {
+        return IntStream.range(header.positionOf(column) + 1, Table.widthOf(cells))
+                .mapToObj(this::cell)
+                .toList();
+    }
+
+    public int whole(String column, int least, int most) {
         long whole = whole(column);
         if (whole < least || whole > most) {
             throw bad(column, "is not between " + least + " and " + most);

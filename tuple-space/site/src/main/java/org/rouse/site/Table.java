@@ -177,7 +177,7 @@ public final class Table {
         }
     }
 
-    private static int widthOf(List<String> cells) {
+    static int widthOf(List<String> cells) {
         int width = cells.size();
         while (width > 0 && Header.trimmed(cells.get(width - 1)).isEmpty()) {
             width--;

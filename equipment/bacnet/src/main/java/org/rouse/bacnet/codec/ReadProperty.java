@@ -21,7 +21,8 @@ public record ReadProperty(PropertyRef ref) {
 
     public PropertyResult decodeAnswer(ByteString body) {
         TagReader tags = new TagReader(body);
-        if (!PropertyRef.read(tags).equals(ref)) {
+        PropertyRef about = PropertyRef.read(tags);
+        if (!about.equals(ref) && !(ref.object().equals(ObjectId.ANY_DEVICE) && about.property() == ref.property())) {
             throw new BadPacketException("it is about another property than was asked for");
         }
         return new PropertyResult.Contents(tags.context(3).children());

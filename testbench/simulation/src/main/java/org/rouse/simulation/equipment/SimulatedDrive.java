@@ -62,13 +62,13 @@ public final class SimulatedDrive implements SimulatedEquipment {
 
     /** Hears of all that happens to the outputs. */
     public interface Observer {
-        void written(String point, long sentUs, double written, double stands);
+        default void written(String point, long sentUs, double written, double stands) {}
 
         /** By the panel or a restart. */
-        void changed(String point, double stands);
+        default void changed(String point, double stands) {}
 
         /** A running gateway has been handed, in time, the value that the point had then. */
-        void shown(DrivePoint point, long readUs);
+        default void shown(DrivePoint point, long readUs) {}
     }
 
     /** A response, and the points whose values it holds. */

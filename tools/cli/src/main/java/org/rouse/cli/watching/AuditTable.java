@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
+import org.rouse.site.SheetText;
 
 /** The audit trail as CSV, in which a spreadsheet leaves what users wrote as text. */
 final class AuditTable {
@@ -18,9 +19,6 @@ final class AuditTable {
 
     /** Excel takes a file for UTF-8 only if it starts with this. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";
-
-    /** In many locales a spreadsheet also starts a cell after a semicolon, whatever the quotes. */
-    private static final Pattern FORMULA_START = Pattern.compile("(?:^|(?<=[;\\t\\r\\n]))(?=[\\s\"]*[=+@-])");
 
     private static final Pattern NUMBER_DATE_OR_TRUTH = Pattern.compile("(?i)[\\d\\s.,:/e%+-]+|true|false");
 
@@ -55,8 +53,6 @@ final class AuditTable {
         if (cell == null) {
             return "";
         }
-        return NUMBER_DATE_OR_TRUTH.matcher(cell).matches()
-                ? "'" + cell
-                : FORMULA_START.matcher(cell).replaceAll("'");
+        return NUMBER_DATE_OR_TRUTH.matcher(cell).matches() ? "'" + cell : SheetText.withoutFormulas(cell);
     }
 }

@@ -1,0 +1,183 @@
+package org.rouse.importer;
+
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.rouse.bacnet.client.ListedController;
+import org.rouse.bacnet.client.ListedController.ListedObject;
+import org.rouse.bacnet.codec.EngineeringUnits;
+import org.rouse.bacnet.codec.ObjectId;
+import org.rouse.site.BacnetLink;
+import org.rouse.site.BacnetType;
+import org.rouse.site.BadCell;
+import org.rouse.site.Mistake;
+import org.rouse.site.Row;
+import org.rouse.site.SiteMistakes;
+import org.rouse.site.Table;
+
+/** Reads a list of objects in BACnet's Engineering Data Exchange format, and the tables of states and units that lie beside it. */
+public final class EdeImport {
+    private static final String DEVICE = "device-obj-instance";
+    private static final String TYPE = "object-type";
+    private static final String INSTANCE = "object-instance";
+    private static final String NAME = "object-name";
+    private static final String MIN = "min-present-value";
+    private static final String MAX = "max-present-value";
+    private static final String UNIT = "unit-code";
+    private static final String STATES = "state-text";
+    private static final String STATES_REFERENCE = "state-text-reference";
+    /** Layout 2.3 has the first, and earlier ones the second. */
+    private static final List<String> COMMANDABLE = List.of("commandable", "settable");
+
+    private static final List<String> OPTIONAL = List.of(
+            "keyname", "description", MIN, MAX, UNIT, STATES, STATES_REFERENCE, COMMANDABLE.get(0), COMMANDABLE.get(1));
+    private static final int LAST_TYPE = 1_023;
+    private static final Pattern MAIN_FILE = Pattern.compile("(?i)(.*?)[-_ ]?(ede)?(\\.\\w+)?");
+
+    private final SiteDraft draft;
+    private final List<Mistake> mistakes = new ArrayList<>();
+    private final Map<String, String> stateTexts = new HashMap<>();
+    private final Map<String, String> unitTexts = new HashMap<>();
+    private final Map<Integer, ListedController> controllers = new TreeMap<>();
+    private final Map<Integer, String> names = new HashMap<>();
+    private final Map<List<Integer>, Long> linesByObject = new HashMap<>();
+
+    private EdeImport(SiteDraft draft) {
+        this.draft = draft;
+    }
+
+    /** Throws {@link SiteMistakes} if any row does not say which object it is. */
+    public static void read(Path file, SiteDraft draft) {
+        EdeImport ede = new EdeImport(draft);
+        ede.readBeside(
+                file,
+                "StateTexts",
+                List.of("reference-number"),
+                row -> ede.stateTexts.put(
+                        row.text("reference-number"), String.join("|", row.cellsAfter("reference-number"))));
+        ede.readBeside(
+                file,
+                "Units",
+                List.of("code", "unit-text"),
+                row -> ede.unitTexts.put(row.text("code"), row.text("unit-text")));
+        new Table(file.toString(), List.of(DEVICE, NAME, TYPE, INSTANCE), OPTIONAL)
+                .read(file, ede::addRow, ede.mistakes::add);
+        if (!ede.mistakes.isEmpty()) {
+            throw new SiteMistakes(ede.mistakes);
+        }
+        ede.controllers.forEach((device, listed) -> ControllerRows.add(
+                new ListedController(
+                        device, ede.names.getOrDefault(device, ""), null, listed.objects(), listed.otherTypes()),
+                draft));
+    }
+
+    private void readBeside(Path main, String kind, List<String> columns, Consumer<Row> rows) {
+        Matcher name = MAIN_FILE.matcher(String.valueOf(main.getFileName()));
+        Path file = main.resolveSibling(
+                (name.matches() && !name.group(1).isEmpty() ? name.group(1) + "_" : "") + kind + ".csv");
+        if (Files.exists(file)) {
+            new Table(file.toString(), columns, List.of())
+                    .read(file, rows, mistake -> draft.note("Could not read texts", mistake.toString()));
+        }
+    }
+
+    private void addRow(Row row) {
+        row.doubts()
+                .forEach(doubt -> draft.note("Passed over", doubt.replace("is only a label", "is not one of EDE's")));
+        if (row.text("keyname").startsWith("#")) {
+            draft.note("Took for comments", "line " + row.line());
+            return;
+        }
+        int device = row.whole(DEVICE, 0, BacnetLink.LAST_INSTANCE);
+        int type = row.text(TYPE).equalsIgnoreCase("device")
+                ? ObjectId.DEVICE
+                : BacnetType.named(row.text(TYPE))
+                        .map(named -> named.code)
+                        .orElseGet(() -> row.whole(TYPE, 0, LAST_TYPE));
+        int instance = row.whole(INSTANCE, 0, BacnetLink.LAST_INSTANCE);
+        Long earlier = linesByObject.putIfAbsent(List.of(device, type, instance), row.line());
+        ListedController controller =
+                controllers.computeIfAbsent(device, first -> new ListedController(device, "", null));
+        if (earlier != null) {
+            draft.note("Left out rows that repeat an object", "line " + row.line() + " repeats line " + earlier);
+        } else if (type == ObjectId.DEVICE) {
+            names.put(device, row.text(NAME));
+        } else {
+            BacnetType.of(type)
+                    .ifPresentOrElse(
+                            known -> controller
+                                    .objects()
+                                    .add(new ListedObject(
+                                            known,
+                                            instance,
+                                            row.text(NAME),
+                                            row.text("description"),
+                                            unit(row),
+                                            states(row),
+                                            bound(row, MIN, known),
+                                            bound(row, MAX, known),
+                                            isCommandable(row, known))),
+                            () -> controller.otherTypes().merge(type, 1, Integer::sum));
+        }
+    }
+
+    private boolean isCommandable(Row row, BacnetType type) {
+        Optional<String> column = COMMANDABLE.stream().filter(row::has).findFirst();
+        boolean isCommandable = column.map(row::truth).orElse(type.isOutput());
+        if (!type.isInput() && !type.isOutput()) {
+            if (column.isEmpty()) {
+                draft.note(
+                        "Made sensors of values, since the file does not say that they can be commanded",
+                        row.text(NAME));
+            } else if (isCommandable) {
+                draft.note(
+                        "Assumed that values which can be set have a priority array; if one has none, set its commandable to no",
+                        row.text(NAME));
+            }
+        }
+        return isCommandable;
+    }
+
+    /** Some makers write the unit itself in place of its number. */
+    private String unit(Row row) {
+        String cell = row.text(UNIT);
+        if (!cell.matches("[0-9]{1,5}([.,]0)?")) {
+            return cell.matches("-*") ? "" : cell;
+        }
+        int code = (int) row.whole(UNIT);
+        String name = EngineeringUnits.name(code);
+        return EngineeringUnits.code(name) == code ? name : unitTexts.getOrDefault(Integer.toString(code), name);
+    }
+
+    private String states(Row row) {
+        if (!row.has(STATES_REFERENCE)) {
+            return row.text(STATES).replaceAll("^\\[|]$", "");
+        }
+        String texts = stateTexts.get(row.text(STATES_REFERENCE));
+        if (texts == null) {
+            draft.note(
+                    "Found no names for the states, which belong in a file NAME_StateTexts.csv beside NAME_EDE.csv",
+                    row.text(NAME));
+        }
+        return texts == null ? "" : texts;
+    }
+
+    private @Nullable BigDecimal bound(Row row, String column, BacnetType type) {
+        try {
+            return row.has(column) && !type.isBinary() ? row.decimal(column) : null;
+        } catch (BadCell bad) {
+            draft.note("Left out limits", "line " + row.line() + ": " + bad.getMessage());
+            return null;
+        }
+    }
+}
