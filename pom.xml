@@ -31,6 +31,7 @@
     <module>tools/client</module>
     <module>tools/mqtt</module>
     <module>tools/importer</module>
+    <module>tools/exporter</module>
     <module>testbench/known-bugs</module>
     <module>testbench/scenario</module>
     <module>testbench/record</module>
@@ -223,6 +224,11 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-importer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-exporter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,10 +14,11 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from by_hand import type_in
 from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, until
 from ports import free_port
 
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), ROOT / "examples/hospital/README.md"]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/README.md")]
 
 
 def all_blocks(page):
@@ -48,7 +49,7 @@ class Reader:
         return self.type(script)
 
     def type(self, script):
-        script = re.sub(r"\b(7[456]\d\d|1883)\b", lambda port: self.ports[port[0]], script)
+        script = re.sub(r"\b(7[4-7]\d\d|1883)\b", lambda port: self.ports[port[0]], script)
         script = script.replace("/tmp/", f"{self.folder}/")
         shell = Program(self.folder / f"shell-{next(self.shells)}.out", ["sh", "-ec", script], cwd=self.folder, env=self.environment,
                         stdin=subprocess.PIPE, start_new_session=True)
@@ -140,6 +141,22 @@ class WithoutAClusterTest(unittest.TestCase):
                 shell = reader.type(text)
                 self.assertEqual(shell.process.wait(), 0, shell.text())
         self.assertIn('act ("speed", 0)', devices.text())
+
+    def test_each_step_of_the_bacnet_example_prints_what_the_page_shows(self):
+        reader, shells = Reader(self), []
+        (reader.folder / "examples").unlink()
+        devices = shutil.copytree(ROOT / "examples/bacnet-fan", reader.folder / "examples/bacnet-fan") / "site/devices.csv"
+        devices.write_text(devices.read_text().replace("7701", reader.ports["7701"]))
+        for language, text in all_blocks("examples/bacnet-fan/README.md"):
+            if language == "typed":
+                type_in(shells[-1], text.strip())
+            elif language == "text":
+                for line in text.splitlines():
+                    until(line, lambda: any(line in shell.text() for shell in shells))
+            else:
+                shells.append(reader.type(text))
+                if "rouse devices" not in text:
+                    self.assertEqual(shells[-1].process.wait(), 0, shells[-1].text())
 
     def test_every_class_that_is_named_with_its_package_exists(self):
         for page in PAGES:

@@ -1,8 +1,9 @@
 // Stands in for an air handler's BACnet controller, on loopback. All of its BACnet is @bacnet-js/client's.
-// Usage: node controller.js [PORT]
+// Usage: node controller.js [PORT [VALUE]]    With a value, it loses power just as that is written.
 const { default: Client, ApplicationTag: Tag, ErrorClass, ErrorCode, ObjectType, PropertyIdentifier: Property } = require('@bacnet-js/client');
 
 const WHOLE = 0xffffffff;
+const ANY_DEVICE = 4194303;
 const NO_SEGMENTS = 3;
 
 class Controller {
@@ -30,7 +31,7 @@ class Controller {
   }
 
   find(id) {
-    return this.objects.find((object) => object.type === id.type && object.instance === id.instance);
+    return this.objects.find((object) => object.type === id.type && [object.instance, ANY_DEVICE].includes(id.instance));
   }
 
   read(id, property) {
@@ -101,10 +102,12 @@ module.exports = { Controller, ObjectType };
 
 if (require.main === module) {
   const port = Number(process.argv[2] ?? 7701);
-  new Controller(port, 1001, [
+  const { client } = new Controller(port, 1001, [
     { type: ObjectType.ANALOG_OUTPUT, instance: 1, name: 'speed', value: 0, units: 98, slots: Array(16).fill(null) },
     { type: ObjectType.BINARY_OUTPUT, instance: 1, name: 'run', value: 0, slots: Array(16).fill(null) },
     { type: ObjectType.BINARY_INPUT, instance: 1, name: 'ready', value: 1 },
     { type: ObjectType.ANALOG_INPUT, instance: 1, name: 'amps', value: 3.7, units: 3 },
-  ]).client.on('listening', () => console.log(`controller 1001 listens on 127.0.0.1:${port}`));
+  ]);
+  client.prependListener('writeProperty', ({ payload }) => payload.value.value[0].value === Number(process.argv[3]) && process.exit(1));
+  client.on('listening', () => console.log(`controller 1001 listens on 127.0.0.1:${port}`));
 }

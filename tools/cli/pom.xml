@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
+      <artifactId>rouse-exporter</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
       <artifactId>rouse-importer</artifactId>
     </dependency>
     <dependency>

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
@@ -54,17 +55,28 @@ final class Administration {
     }
 
     void source(Call call) {
-        long version = RequestFields.positive("version", call.path("version"), Long.MAX_VALUE);
-        call.withRoom(ApiLimits.SITE_BYTES, () -> sendSource(call, version));
+        source(call, file -> true);
     }
 
-    private void sendSource(Call call, long version) {
+    /** The one file that a viewer may have, since it says no more than what the readings mean. */
+    void pointsTable(Call call) {
+        source(call, "points.csv"::equals);
+    }
+
+    private void source(Call call, Predicate<String> wanted) {
+        long version = RequestFields.positive("version", call.path("version"), Long.MAX_VALUE);
+        call.withRoom(ApiLimits.SITE_BYTES, () -> sendSource(call, version, wanted));
+    }
+
+    private void sendSource(Call call, long version, Predicate<String> wanted) {
         call.await(
                 coordinator.source(version),
                 files -> call.reply(200, json -> {
                     json.writeObjectFieldStart("files");
                     for (Map.Entry<String, String> file : files.files().entrySet()) {
-                        json.writeStringField(file.getKey(), file.getValue());
+                        if (wanted.test(file.getKey())) {
+                            json.writeStringField(file.getKey(), file.getValue());
+                        }
                     }
                     json.writeEndObject();
                 }));

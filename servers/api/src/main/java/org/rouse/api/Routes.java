@@ -148,6 +148,8 @@ final class Routes {
                 .handler(forRole(VIEWER, (call, token) -> admin.apply(call).versions(call)));
         router.get("/v1/site/versions/:version")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).source(call)));
+        router.get("/v1/site/versions/:version/points")
+                .handler(forRole(VIEWER, (call, token) -> admin.apply(call).pointsTable(call)));
         router.get("/v1/backup")
                 .handler(forRole(ADMIN, (call, token) -> backups.apply(call).backUp(call)));
         router.put("/v1/backup")

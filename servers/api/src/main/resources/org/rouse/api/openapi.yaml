@@ -505,6 +505,17 @@ paths:
           description: The files.
           content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/site/versions/{version}/points:
+    get:
+      operationId: sitePoints
+      summary: The points.csv of one version, as its only file.
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The files.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       operationId: listTokens

@@ -51,9 +51,10 @@ class ArchitectureTest {
             api: coordinator network
             node: api modbus bacnet tether
             client:
-            mqtt: client platform
+            mqtt: client platform site
             importer: bacnet
-            cli: node mqtt importer
+            exporter: bacnet client
+            cli: node mqtt importer exporter
             scenario: site
             record: tuples
             hardware: device tether scenario record

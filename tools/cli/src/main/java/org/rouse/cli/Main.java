@@ -30,6 +30,7 @@ import org.rouse.cli.mending.PauseCommand;
 import org.rouse.cli.mending.ReplaceCommand;
 import org.rouse.cli.mending.RestoreCommand;
 import org.rouse.cli.mending.ResumeCommand;
+import org.rouse.cli.nodes.BacnetCommand;
 import org.rouse.cli.nodes.CertificateCommand;
 import org.rouse.cli.nodes.CoordinatorCommand;
 import org.rouse.cli.nodes.GatewayCommand;
@@ -137,6 +138,7 @@ public final class Main {
         commands.put("outcome", OutcomeCommand.class);
         commands.put("watch", WatchCommand.class);
         commands.put("mqtt", MqttCommand.class);
+        commands.put("bacnet", BacnetCommand.class);
         commands.put("certificate", CertificateCommand.class);
         commands.put("token", TokenCommand.class);
         commands.put("member", MemberCommand.class);

@@ -200,6 +200,13 @@ public final class RouseClient {
                 .files();
     }
 
+    /** The text of one version's points.csv, which a viewer may read. */
+    public String pointsTable(long version) {
+        return callPatiently("GET", "/v1/site/versions/" + version + "/points", null, Source.class)
+                .files()
+                .getOrDefault("points.csv", "");
+    }
+
     /** One page of a building's decisions that concern {@code name}, or of all if it is empty. {@code before} is zero at first. */
     public Page history(String building, String name, Instant since, @Nullable Instant until, int limit, long before) {
         return callPatiently(

@@ -30,7 +30,7 @@ final class Inventory {
             .withLabelColumns(List.of("mains", HeartbeatPolicy.COLUMN, HardwareIds.COLUMN))
             .withLabelColumns(ModbusColumns.OF_DEVICES)
             .withLabelColumns(BacnetColumns.OF_DEVICES);
-    private static final Table POINT_TABLE = new Table(
+    static final Table POINT_TABLE = new Table(
                     POINTS,
                     List.of("device", "point", "role", "type"),
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
@@ -46,6 +46,7 @@ final class Inventory {
     private final DeclaredNames deviceNames = new DeclaredNames(DEVICES, "device");
     private final HardwareIds hardwareIds = new HardwareIds();
     private final List<WiredColumns> protocols;
+    private final OpenPoints open;
     private final List<SiteGateway> gateways = new ArrayList<>();
     private final Map<String, SiteDevice> devices = new LinkedHashMap<>();
     private final Set<String> withUnreadPoints = new HashSet<>();
@@ -55,12 +56,14 @@ final class Inventory {
     Inventory(SiteFiles files, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
+        open = new OpenPoints(mistakes.stricter());
         protocols = List.of(new ModbusColumns(mistakes, warnings), new BacnetColumns(mistakes, warnings));
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
         protocols.forEach(protocol -> devices.replaceAll((name, device) -> protocol.completed(device)));
         for (SiteDevice device : devices.values()) {
+            open.check(device);
             if (device.points().isEmpty()) {
                 (device.wiring() == null ? warnings : mistakes)
                         .add(DEVICES, deviceNames.lineOf(device.name()), device.name() + " has no row in " + POINTS);
@@ -84,6 +87,10 @@ final class Inventory {
     @Nullable
     SiteDevice device(String name) {
         return devices.get(name);
+    }
+
+    OpenPoints open() {
+        return open;
     }
 
     DeclaredNames deviceNames() {
@@ -208,6 +215,7 @@ final class Inventory {
             withUnreadPoints.add(device.name());
             return;
         }
+        var unused = open.read(device.name(), point, row);
         WiredColumns wired = protocols.stream()
                 .filter(protocol -> protocol.isWired(device.name()))
                 .findFirst()

@@ -10,7 +10,7 @@ final class ObjectRow {
     static final String OBJECT = "bacnet_object";
     private static final String COMMANDABLE = "commandable";
     private static final String TOLERANCE = "tolerance";
-    static final List<String> COLUMNS = List.of(OBJECT, COMMANDABLE);
+    static final List<String> COLUMNS = List.of(OBJECT, COMMANDABLE, OpenPoints.COLUMN);
 
     private static final Pattern WRITTEN = Pattern.compile("([^0-9]*[a-zA-Z])(?:[\\h:,_]*|-)([0-9]{1,7})");
     private static final BigDecimal MOST_STATES = new BigDecimal("4294967295");

@@ -207,6 +207,7 @@ final class RuleBook {
                 check.line(line, number, when);
                 derived.check(line, file, number);
                 if (!written.watchOnly()) {
+                    inventory.open().check(line, name, written.priority());
                     contested.line(line, name, written.priority(), file, number);
                 }
                 if (!written.firesOnMatches()) {

@@ -72,6 +72,28 @@ class BacnetColumnsTest {
                 .hasMessageContaining("also written by the actuator on line 2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    actuator,number,0,60 | safety | the safety rule smoke commands this point
+    actuator,number,,60  | normal | an initial value to fall back to
+    actuator,number,0,0  | normal | is not between
+    slot,number,0,60     | normal | no actuator
+    """)
+    void onlyAnActuatorThatNoSafetyRuleCommandsCanBeOpened(String point, String priority, String cause) {
+        SiteFiles files = SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nh/gw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand\nh/fan,h/gw,5,yes",
+                "points.csv",
+                "device,point,role,type,initial,bacnet_open_s\nh/fan,smoke,sensor,boolean\nh/fan,x," + point,
+                "rules/a.rules",
+                "rule smoke; priority " + priority
+                        + "; when; rd h/fan (\"smoke\", true); do; put h/f* (\"x\", 1); end"));
+
+        assertThatThrownBy(() -> SiteLoader.load(files)).hasMessageContaining(cause);
+    }
+
     private static BacnetLink link(String device, String point) {
         Site site = SiteLoader.load(SiteFiles.of(Map.of(
                 "gateways.csv", "gateway\nh/gw\n",

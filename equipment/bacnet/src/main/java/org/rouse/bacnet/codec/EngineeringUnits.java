@@ -2,6 +2,7 @@ package org.rouse.bacnet.codec;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** The names of BACnet's commoner units, which it numbers from zero in this order. */
 public final class EngineeringUnits {
@@ -28,6 +29,18 @@ public final class EngineeringUnits {
             joules-per-degree-kelvin joules-per-kilogram-degree-kelvin kilohertz megahertz per-hour milliwatts
             hectopascals millibars cubic-meters-per-hour liters-per-hour""".split("\\s+", -1));
 
+    private static final Map<String, String> SYMBOLS = Map.of(
+            "°C",
+            "degrees-celsius",
+            "°F",
+            "degrees-fahrenheit",
+            "%",
+            "percent",
+            "ppm",
+            "parts-per-million",
+            "Pa",
+            "pascals");
+
     private EngineeringUnits() {}
 
     /** Empty for no unit. */
@@ -37,7 +50,7 @@ public final class EngineeringUnits {
 
     /** A name that is not known means no unit. */
     public static int code(String name) {
-        int code = NAMES.indexOf(name.toLowerCase(Locale.ROOT));
+        int code = NAMES.indexOf(SYMBOLS.getOrDefault(name, name.toLowerCase(Locale.ROOT)));
         return code < 0 ? NO_UNITS : code;
     }
 }

@@ -28,6 +28,7 @@ public record PropertyRef(ObjectId object, int property, long index) {
     public static final int OBJECT_TYPE = 79;
     public static final int OPTIONAL = 80;
     public static final int OUT_OF_SERVICE = 81;
+    public static final int POLARITY = 84;
     public static final int PRESENT_VALUE = 85;
     public static final int PRIORITY_ARRAY = 87;
     public static final int OBJECT_TYPES_SUPPORTED = 96;

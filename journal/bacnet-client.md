@@ -1,0 +1,44 @@
+# BACnet controllers as participants
+
+## The problem
+
+A hospital's plant is on BACnet, and Rouse could reach only its own radios and Modbus. A trial against two BACnet stacks had shown the main difference from Modbus: a write of 80 to slot 10, under an operator's 25 in slot 8, is acknowledged and moves nothing.
+
+## The codec
+
+| option | finding |
+|---|---|
+| BACnet4J | GPL or commercial, and not on Maven Central. |
+| PLC4X 0.13.1 | Only codecs, in 24 jars. It could not parse 13 of a real stack's 72 objects, and one unknown enumeration lost a whole answer. |
+| **Our own** | It parses tags into a tree and gives them meaning only when asked, so an unknown value spoils nothing. |
+
+The simulated controller uses the same codec, so the simulation cannot find a mistake in the bytes. Wireshark's reading of each kind of packet, and real processes against `@bacnet-js/client`, do that.
+That peer neither routes, nor sends segments, nor is a BBMD. Those three are checked only by Wireshark and by our own simulation.
+
+## Slots in a proxy that knows only values
+
+The proxy tracks one wanted value for each output. A hold of 80 over a base value of 80 must still be written, and later relinquished.
+
+| option | |
+|---|---|
+| One slot for everything | Simplest, but an operator could not see a hold's level. A site can still choose it. |
+| Mirror every hold in its slot | A covered command would be a write that moves nothing and can fail, so the reconciler, its file and the log would all need a second kind of owed write. Not built. |
+| **The state is the top command with its slot**, as the text `80@11` | The reconciler, its file and the log compare it like any value, and none changed its format. The cost is a base slot that is stale under a hold. |
+
+Being outranked is kept apart from that state. Unlike a Modbus override it need not be remembered, since each reading says it again, and Rouse's writes cannot undo it. So holds go on ending under it. All of Rouse's slots being empty means a restart, with no `signal` point needed.
+
+`safety` is under an operator's slot 8 by default. On the radio an override stops a `safety` rule too, and a fan may be stopped because somebody has a hand in it.
+
+**Wrong guesses.** That every held point has an `initial` value: on BACnet that would take the output from the controller's program for good, so the rule was lifted for commandable objects.
+That a write which is acknowledged and then absent was refused: seed 72 of the soak restarts a controller between the two while the gateway is paused, and got a false override. Such a write is now made once more.
+
+## Notifications
+
+Taking the value from a notification saves a round trip. But UDP repeats and reorders, and a notification has no number, so an old one could take a point back in time and fire a rule. So a notification only causes a reading, at most one every 25 ms for each batch.
+That also bounds a flood. The cost is that a pulse shorter than a round trip is lost. Only this design was built.
+
+A reading is sent again half way through its time-out. A write never is, because the copy could land after a later write.
+
+## Figures
+
+They are in `docs/bacnet.md`. The start is bound by the 360 samples a second that a gateway may send: 10,000 points need 28 s.

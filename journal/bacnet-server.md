@@ -1,0 +1,26 @@
+# Rouse as a BACnet device
+
+## The problem
+
+Operators watch a BACnet front end, and would not see wireless points that only Rouse's console shows. BACnet/IP has no authentication.
+
+## Where it runs
+
+Inside a coordinator it could push changes at once, but it would put an unauthenticated parser in the process that has the log. As a client of the API, like the MQTT bridge, it has only its token's role, and a look once a second is the cost.
+It needs each point's type and whether it is open. The whole site is for admins, and a copy on its own disk could be out of date, so a viewer may now read `points.csv` alone.
+
+Writers are off by default for the same reason. A write needs a listed address and an opened point, and is only ever a hold that runs out.
+
+## Numbers of objects
+
+| option | |
+|---|---|
+| The order of the rows | One inserted row would send a front end's writes to other dampers. |
+| A column in the site | Safe, but somebody must number 100,000 points before any is seen. |
+| A digest of the name | Among 10,000 objects of one type, about 12 pairs collide in 22 bits, and a new point could take an old one's number. |
+| **A digest, and a file of all that were given** | Stable with the file, and nearly so if it is lost. The numbers are ugly. |
+
+## Repeats
+
+An invoke id has 8 bits, and some tools begin at the same id each time they run. A key made from the sender, the id and the bytes would survive a restart, but the cluster keeps keys for ten minutes, and "55, NULL, 55" would lose its last write while acknowledging it.
+So keys are random, and a repeat is known only until the id is used for something else, or for 30 s. A repeat across a restart is a second hold of the same owner and value, which only restarts its time.

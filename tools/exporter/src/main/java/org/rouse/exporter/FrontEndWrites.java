@@ -1,0 +1,225 @@
+package org.rouse.exporter;
+
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.bacnet.codec.BacnetError;
+import org.rouse.bacnet.codec.PropertyResult;
+import org.rouse.bacnet.codec.Tag;
+import org.rouse.bacnet.codec.WriteProperty;
+import org.rouse.bacnet.link.BacnetAddress;
+import org.rouse.client.Transaction;
+import org.rouse.platform.Loop;
+import org.rouse.rules.Limits;
+import org.rouse.tuples.Value;
+
+/**
+ * Turns BACnet writes into holds and releases. A client repeats a request under the same invoke id, and every repeat has the first one's key and answer. A device's writes
+ * run one at a time, in the order in which they came. Only the server's loop uses it.
+ *
+ * <pre>
+ * waiting --its turn--> running --an outcome--> answered;   running --no outcome--> unknown --a repeat--> waiting
+ * </pre>
+ */
+final class FrontEndWrites {
+    /** A client gives up after some four tries, 3 to 6 s apart. */
+    static final long REPEATS_WITHIN_US = 30_000_000;
+
+    private static final long LONGEST_WAIT_US = 5_000_000;
+    private static final int MOST_WAITING = 256;
+    private static final int MOST_REMEMBERED = 65_536;
+    /** Life safety must not run out, as a hold does, and slot 6 is a controller's own. */
+    private static final Set<Integer> CLOSED_SLOTS = Set.of(1, 2, 6);
+
+    private final Loop loop;
+    private final Set<String> writers;
+    private final SiteView view;
+    private final Submitter submitter;
+    private final Map<Invocation, Order> remembered = new HashMap<>();
+    private final Map<String, Queue<Order>> queues = new HashMap<>();
+    private int waiting;
+    private boolean knowsTheSite;
+
+    /** Runs a transaction on a device, and tells on the loop how it ended. It starts none after {@code untilUs}. */
+    interface Submitter {
+        void submit(Transaction transaction, String device, String why, long untilUs, Consumer<Fate> then);
+    }
+
+    /** How far a write has got. */
+    enum Fate {
+        WAITING,
+        COMMITTED,
+        NOT_COMMITTED,
+        UNKNOWN
+    }
+
+    private record Invocation(BacnetAddress client, int invoke) {}
+
+    private static final class Order {
+        final Invocation invocation;
+        final WriteProperty write;
+        final Consumer<Optional<BacnetError>> answer;
+        final Supplier<Transaction> drafter;
+
+        @Nullable
+        Transaction transaction;
+
+        Fate fate = Fate.UNKNOWN;
+        /** A first try that cannot start by then is given up. */
+        long untilUs;
+
+        Loop.Timer forgetting = () -> {};
+
+        Order(
+                Invocation invocation,
+                WriteProperty write,
+                Consumer<Optional<BacnetError>> answer,
+                Supplier<Transaction> drafter) {
+            this.invocation = invocation;
+            this.write = write;
+            this.answer = answer;
+            this.drafter = drafter;
+        }
+
+        /** While the outcome is unknown nothing is said, since an error would mean that nothing changed. */
+        void answerIfKnown() {
+            if (fate == Fate.COMMITTED || fate == Fate.NOT_COMMITTED) {
+                answer.accept(fate == Fate.COMMITTED ? Optional.empty() : Optional.of(BacnetError.OPERATIONAL_PROBLEM));
+            }
+        }
+    }
+
+    FrontEndWrites(Loop loop, Set<String> writers, SiteView view, Submitter submitter) {
+        this.loop = loop;
+        this.writers = writers;
+        this.view = view;
+        this.submitter = submitter;
+    }
+
+    /** While a newer site is in force than the one shown, any point may have been closed. */
+    void setKnowsTheSite(boolean knows) {
+        knowsTheSite = knows;
+    }
+
+    /** A client that uses an invoke id for something else is done with the write that had it. */
+    void reused(BacnetAddress client, int invoke) {
+        remembered.remove(new Invocation(client, invoke));
+    }
+
+    void write(
+            BacnetAddress from,
+            int invoke,
+            ServedPoint point,
+            WriteProperty write,
+            Consumer<Optional<BacnetError>> answer) {
+        Invocation invocation = new Invocation(from, invoke);
+        Order order = remembered.get(invocation);
+        Optional<BacnetError> objection = objection(from, point, write);
+        if (order == null || !order.write.equals(write)) {
+            if (objection.isPresent()) {
+                answer.accept(objection);
+                return;
+            }
+            order = new Order(invocation, write, answer, () -> transaction(from, point, write));
+            remembered.put(invocation, order);
+        }
+        if (order.fate == Fate.UNKNOWN && objection.isEmpty()) {
+            enqueue(order, point.subject());
+        }
+        order.answerIfKnown();
+    }
+
+    private Optional<BacnetError> objection(BacnetAddress from, ServedPoint point, WriteProperty write) {
+        if (!writers.contains(from.host().ip())
+                || point.listed().openFor().isZero()
+                || CLOSED_SLOTS.contains(write.slot())) {
+            return Optional.of(BacnetError.WRITE_ACCESS_DENIED);
+        }
+        if (!write.value().equals(List.of(Tag.NULL))) {
+            Optional<BigDecimal> number = new PropertyResult.Contents(write.value()).decimal();
+            if (number.isEmpty()) {
+                return Optional.of(BacnetError.INVALID_DATA_TYPE);
+            }
+            boolean fits = point.type().isBinary()
+                    ? number.get().signum() == 0 || number.get().compareTo(BigDecimal.ONE) == 0
+                    : Limits.allows(number.get()) && point.listed().point().objectionTo(Value.of(number.get())) == null;
+            if (!fits) {
+                return Optional.of(BacnetError.VALUE_OUT_OF_RANGE);
+            }
+        }
+        boolean isBusy = !knowsTheSite
+                || view.isStale(point.subject())
+                || waiting >= MOST_WAITING
+                || remembered.size() >= MOST_REMEMBERED;
+        return isBusy ? Optional.of(BacnetError.DEVICE_BUSY) : Optional.empty();
+    }
+
+    /** NULL empties a slot whoever filled it, so it also ends the holds of other writers there. */
+    private Transaction transaction(BacnetAddress from, ServedPoint point, WriteProperty write) {
+        String owner = ServedPoint.owner(from.host(), write.slot());
+        String target = point.subject() + " (" + Value.of(point.listed().point().name());
+        String lines = write.value()
+                .get(0)
+                .decimal()
+                .map(number -> point.type().isBinary() ? Value.of(number.signum() != 0) : Value.of(number))
+                .map(value -> "hold " + target + ", " + value + ") for "
+                        + point.listed().openFor().toMillis() + "ms as " + owner)
+                .orElseGet(() -> Stream.concat(
+                                Stream.of(owner),
+                                point.holds(view).stream()
+                                        .filter(hold ->
+                                                ServedPoint.writtenSlot(hold).equals(Optional.of(write.slot())))
+                                        .map(hold -> String.valueOf(hold.owner())))
+                        .distinct()
+                        .map(each -> "release " + target + ") as " + each)
+                        .collect(Collectors.joining("\n")));
+        Transaction usual = Transaction.of(lines);
+        return new Transaction(
+                "bacnet-" + usual.key(),
+                lines,
+                usual.deadline(),
+                write.slot() <= ServedPoint.OPERATOR_SLOT ? "manual" : "normal");
+    }
+
+    private void enqueue(Order order, String device) {
+        order.fate = Fate.WAITING;
+        order.forgetting.cancel();
+        order.untilUs = order.transaction == null ? loop.nowUs() + LONGEST_WAIT_US : Long.MAX_VALUE;
+        waiting++;
+        Queue<Order> queue = queues.computeIfAbsent(device, first -> new ArrayDeque<>());
+        queue.add(order);
+        if (queue.size() == 1) {
+            runFirst(queue, device);
+        }
+    }
+
+    private void runFirst(Queue<Order> queue, String device) {
+        Order order = queue.peek();
+        if (order == null) {
+            queues.remove(device);
+            return;
+        }
+        if (order.transaction == null) {
+            order.transaction = order.drafter.get();
+        }
+        submitter.submit(
+                order.transaction, device, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
+                    order.fate = fate;
+                    order.answerIfKnown();
+                    order.forgetting = loop.after(REPEATS_WITHIN_US, () -> remembered.remove(order.invocation, order));
+                    waiting--;
+                    queue.remove();
+                    runFirst(queue, device);
+                });
+    }
+}

@@ -1,0 +1,320 @@
+package org.rouse.exporter;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.bacnet.codec.Apdu;
+import org.rouse.bacnet.codec.BacnetError;
+import org.rouse.bacnet.codec.CovNotification;
+import org.rouse.bacnet.codec.ObjectId;
+import org.rouse.bacnet.codec.PropertyRef;
+import org.rouse.bacnet.codec.ReadMultiple;
+import org.rouse.bacnet.codec.ReadProperty;
+import org.rouse.bacnet.codec.SubscribeCov;
+import org.rouse.bacnet.codec.Tag;
+import org.rouse.bacnet.codec.WriteProperty;
+import org.rouse.bacnet.link.BacnetAddress;
+import org.rouse.client.Device;
+import org.rouse.client.Hold;
+import org.rouse.client.OpenAlarm;
+import org.rouse.client.Transaction;
+import org.rouse.exporter.FrontEndWrites.Fate;
+import org.rouse.platform.VirtualClock;
+import org.rouse.rules.Fitness;
+import org.rouse.site.ListedPoint;
+import org.rouse.site.UdpAddress;
+
+class SiteDeviceServerTest {
+    private static final BacnetAddress DESK = address("10.0.0.5");
+    private static final BacnetAddress OTHER_DESK = address("10.0.0.6");
+    private static final ObjectId OPEN = new ObjectId(1, 1);
+    private static final ObjectId CLOSED = new ObjectId(1, 2);
+    private static final ObjectId HEALTH = new ObjectId(13, 1);
+    private static final ObjectId ALARMS = new ObjectId(0, 1);
+
+    private final VirtualClock clock = new VirtualClock(0);
+    private final List<Apdu> sent = new ArrayList<>();
+    private final List<Transaction> submitted = new ArrayList<>();
+    private final Queue<Consumer<Fate>> running = new ArrayDeque<>();
+    private final SiteDeviceServer server = new SiteDeviceServer(
+            9,
+            Set.of("10.0.0.5", "10.0.0.6"),
+            (transaction, device, why, untilUs, then) -> {
+                submitted.add(transaction);
+                running.add(then);
+            },
+            clock,
+            (to, apdu) -> sent.add(apdu));
+
+    SiteDeviceServerTest() {
+        List<ListedPoint> points = ListedPoint.readAll(
+                "device,point,role,type,min,max,bacnet_open_s\nh/d,open,actuator,number,0,100,600\nh/d,closed,actuator,number");
+        server.show(
+                Map.of(
+                        OPEN,
+                        new ServedPoint(points.get(0)),
+                        CLOSED,
+                        new ServedPoint(points.get(1)),
+                        HEALTH,
+                        new ServedObject.DeviceHealth("h/d"),
+                        ALARMS,
+                        new ServedObject.AlarmCount("h")),
+                1);
+        tell("ok", 20);
+    }
+
+    @Test
+    void aWriteIsOneTimedHoldHoweverOftenItComesAndIsAcknowledgedOnlyOnceCommitted() {
+        write(DESK, 1, Tag.ofReal(55.5f), 8);
+        write(DESK, 1, Tag.ofReal(55.5f), 8);
+        assertThat(sent).isEmpty();
+
+        running.remove().accept(Fate.COMMITTED);
+        write(DESK, 1, Tag.ofReal(55.5f), 8);
+
+        assertThat(sent).hasSize(2).containsOnly(new Apdu.SimpleAck(1, WriteProperty.SERVICE));
+        assertThat(submitted)
+                .map(each -> each.priority() + " " + each.lines())
+                .containsExactly("manual hold h/d (\"open\", 55.5) for 600000ms as client:bacnet:10.0.0.5:8");
+    }
+
+    @Test
+    void aWriteOfUnknownOutcomeGetsNoAnswerAndItsRepeatHasTheSameKey() {
+        write(DESK, 1, Tag.ofReal(1), 16);
+        running.remove().accept(Fate.UNKNOWN);
+        assertThat(sent).isEmpty();
+
+        write(DESK, 1, Tag.ofReal(1), 16);
+        running.remove().accept(Fate.NOT_COMMITTED);
+
+        assertThat(submitted).hasSize(2).containsOnly(submitted.get(0));
+        assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.OPERATIONAL_PROBLEM));
+    }
+
+    @Test
+    void anInvokeIdThatHasBeenUsedForSomethingElseMakesANewWrite() {
+        write(DESK, 0, Tag.ofReal(1), 8);
+        running.remove().accept(Fate.COMMITTED);
+        assertThat(read(OPEN, PropertyRef.PRESENT_VALUE)).hasSize(1);
+
+        write(DESK, 0, Tag.ofReal(1), 8);
+
+        assertThat(submitted).map(Transaction::key).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void nullWaitsForTheWriteBeforeItAndReleasesOnlyWhatBacnetHoldsInItsSlot() {
+        write(DESK, 1, Tag.ofReal(70), 8);
+        write(OTHER_DESK, 1, Tag.NULL, 8);
+        assertThat(submitted).hasSize(1);
+        tell("ok", 20, hold(70, "client:bacnet:10.0.0.5:8", true), hold(60, "client:janitor", false));
+
+        running.remove().accept(Fate.COMMITTED);
+
+        assertThat(submitted.get(1).lines().lines())
+                .containsExactly(
+                        "release h/d (\"open\") as client:bacnet:10.0.0.6:8",
+                        "release h/d (\"open\") as client:bacnet:10.0.0.5:8");
+        assertThat(read(OPEN, PropertyRef.PRIORITY_ARRAY).get(7)).isEqualTo(Tag.ofReal(70));
+        assertThat(read(OPEN, PropertyRef.PRESENT_VALUE)).containsExactly(Tag.ofReal(70));
+        assertThat(read(OPEN, PropertyRef.RELINQUISH_DEFAULT)).containsExactly(Tag.ofReal(20));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "10.0.0.7, 1, 5, 8, write-access-denied",
+        "10.0.0.5, 2, 5, 8, write-access-denied",
+        "10.0.0.5, 1, 5, 1, write-access-denied",
+        "10.0.0.5, 1, 101, 8, value-out-of-range",
+        "10.0.0.5, 1, NaN, 8, invalid-data-type",
+        "10.0.0.5, 3, 5, 8, unknown-object"
+    })
+    void aWriteThatIsNotAllowedStartsNothing(String from, int instance, float value, int slot, String error) {
+        server.receive(
+                address(from),
+                Apdu.Confirmed.of(
+                        1,
+                        WriteProperty.SERVICE,
+                        WriteProperty.of(new ObjectId(1, instance), Tag.ofReal(value), slot)
+                                .encode()));
+
+        assertThat(((Apdu.Failed) sent.get(0)).error()).hasToString(error);
+        assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void noWriteIsTakenWhileANewerSiteMayHaveClosedItsPoint() {
+        server.siteIsOutdated();
+
+        write(DESK, 1, Tag.ofReal(1), 8);
+
+        assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.DEVICE_BUSY));
+    }
+
+    @Test
+    void aSubscriberHearsOfEachChangeAndOfTheClustersSilenceUntilItsTimeIsUp() {
+        subscribe(OPEN, SubscribeCov.Notices.UNCONFIRMED);
+        tell("ok", 20);
+        tell("ok", 30);
+        clock.advance(61_000_000);
+        tell("ok", 40);
+
+        assertThat(notices()).containsExactly("20.0", "30.0", "30.0 fault");
+    }
+
+    @Test
+    void aConfirmedNotificationIsRepeatedUntilItIsAcknowledged() {
+        subscribe(OPEN, SubscribeCov.Notices.CONFIRMED);
+        clock.advance(3_500_000);
+        server.receive(
+                DESK, new Apdu.SimpleAck(((Apdu.Confirmed) sent.get(2)).invoke(), CovNotification.CONFIRMED_SERVICE));
+        clock.advance(5_000_000);
+
+        assertThat(notices()).containsExactly("20.0", "20.0");
+    }
+
+    @Test
+    void aSilentDeviceShowsInItsHealthItsPointsAndItsBuildingsAlarms() {
+        subscribe(ALARMS, SubscribeCov.Notices.UNCONFIRMED);
+        tell("silent", 20);
+        server.take(List.of(
+                new OpenAlarm("c1", "h", "silent", "h/d", "no answer", null, 1, true, true, false, false, null, null)));
+
+        assertThat(notices()).containsExactly("0.0", "1.0");
+        assertThat(read(ALARMS, PropertyRef.DESCRIPTION)).containsExactly(Tag.of("silent h/d: no answer"));
+        assertThat(read(HEALTH, PropertyRef.PRESENT_VALUE)).containsExactly(Tag.ofUnsigned(5));
+        assertThat(read(HEALTH, PropertyRef.STATUS_FLAGS))
+                .containsExactly(Tag.ofBits(4, List.of(PropertyRef.IN_ALARM_FLAG)));
+        assertThat(read(OPEN, PropertyRef.STATUS_FLAGS))
+                .containsExactly(Tag.ofBits(4, List.of(PropertyRef.FAULT_FLAG)));
+    }
+
+    @Test
+    void everyHealthHasAState() {
+        assertThat(Fitness.values()).allMatch(health -> ServedObject.HEALTHS.contains(health.toString()));
+    }
+
+    @Test
+    void everyDamagedRequestOfAStrangerIsAnsweredAndStartsNothing() {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Integer, ByteString> requests = new TreeMap<>(Map.of(
+                WriteProperty.SERVICE, WriteProperty.of(OPEN, Tag.ofReal(5), 8).encode(),
+                ReadProperty.SERVICE,
+                        new ReadProperty(OPEN.property(PropertyRef.PRIORITY_ARRAY)
+                                        .at(3))
+                                .encode(),
+                ReadMultiple.SERVICE,
+                        new ReadMultiple(List.of(
+                                        HEALTH.property(PropertyRef.ALL),
+                                        ObjectId.ANY_DEVICE.property(PropertyRef.ALL)))
+                                .encode(),
+                SubscribeCov.SERVICE, new SubscribeCov(1, OPEN, SubscribeCov.Notices.CONFIRMED, 60).encode()));
+        for (int round = 0; round < 10_000; round++) {
+            requests.forEach((service, body) -> {
+                byte[] bytes = body.toByteArray();
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+                sent.clear();
+                server.receive(address("10.0.0.7"), Apdu.Confirmed.of(1, service, ByteString.copyFrom(bytes)));
+                assertThat(sent.get(0)).isInstanceOf(Apdu.Response.class);
+            });
+        }
+        assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void aNewObjectNeverTakesTheNumberOfOneThatHasGone(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("objects.csv");
+        List<ServedObject> objects = List.of(new ServedObject.DeviceHealth("h/new"));
+        Set<ObjectId> first = new ObjectNumbers(file).assign(objects).keySet();
+        Files.writeString(file, Files.readString(file).replace("h/new", "h/gone"));
+
+        Set<ObjectId> second = new ObjectNumbers(file).assign(objects).keySet();
+
+        assertThat(second)
+                .isNotEqualTo(first)
+                .isEqualTo(new ObjectNumbers(file).assign(objects).keySet());
+    }
+
+    private static BacnetAddress address(String ip) {
+        return BacnetAddress.of(new UdpAddress(ip, UdpAddress.BACNET_PORT));
+    }
+
+    private static Hold hold(int value, String owner, boolean inForce) {
+        return new Hold("h/d", "open", BigDecimal.valueOf(value), "manual", owner, inForce, null, null);
+    }
+
+    private void tell(String health, int base, Hold... holds) {
+        server.take(new Device(
+                "h/d",
+                "h/gw",
+                health,
+                List.of(List.of("open", BigDecimal.valueOf(base))),
+                List.of(holds),
+                1,
+                0,
+                0,
+                null,
+                4,
+                List.of(),
+                false,
+                null));
+        server.heardFrom("h");
+    }
+
+    private void write(BacnetAddress from, int invoke, Tag value, int slot) {
+        server.receive(
+                from,
+                Apdu.Confirmed.of(
+                        invoke,
+                        WriteProperty.SERVICE,
+                        WriteProperty.of(OPEN, value, slot).encode()));
+    }
+
+    private List<Tag> read(ObjectId object, int property) {
+        ReadProperty request = new ReadProperty(object.property(property));
+        server.receive(DESK, Apdu.Confirmed.of(0, ReadProperty.SERVICE, request.encode()));
+        return request.decodeAnswer(((Apdu.ComplexAck) sent.remove(sent.size() - 1)).body())
+                .tags();
+    }
+
+    private void subscribe(ObjectId object, SubscribeCov.Notices notices) {
+        server.receive(
+                DESK, Apdu.Confirmed.of(0, SubscribeCov.SERVICE, new SubscribeCov(1, object, notices, 60).encode()));
+    }
+
+    private List<String> notices() {
+        return sent.stream()
+                .skip(1)
+                .map(apdu -> CovNotification.decode(
+                                apdu instanceof Apdu.Confirmed asked ? asked.body() : ((Apdu.Unconfirmed) apdu).body())
+                        .values())
+                .map(values -> requireNonNull(values.get(PropertyRef.PRESENT_VALUE))
+                                .get(0)
+                                .decimal()
+                                .orElseThrow()
+                        + (requireNonNull(values.get(PropertyRef.STATUS_FLAGS))
+                                        .get(0)
+                                        .hasBit(PropertyRef.FAULT_FLAG)
+                                ? " fault"
+                                : ""))
+                .toList();
+    }
+}
