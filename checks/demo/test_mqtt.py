@@ -23,13 +23,15 @@ class BridgeTest(DemoCase):
         for command in (
                 "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=broker"
                 " -addext subjectAltName=IP:127.0.0.1",
+                "openssl req -x509 -newkey rsa:2048 -nodes -keyout client.key -out client.pem -subj /CN=client",
                 "mosquitto_passwd -c -b users site secret"):
             subprocess.run(command.split(), cwd=cls.scratch, capture_output=True, check=True)
         (cls.scratch / "password").write_text("secret\n")
         (cls.scratch / "broker.conf").write_text(
             f"user {pwd.getpwuid(os.geteuid()).pw_name}\npassword_file users\n"
-            f"listener {cls.port} 127.0.0.1\ncertfile ca.pem\nkeyfile key.pem\n")
-        cls.login = ["-h", "127.0.0.1", "-p", cls.port, "--cafile", "ca.pem", "-u", "site", "-P", "secret", "-q", "1"]
+            f"listener {cls.port} 127.0.0.1\ncertfile ca.pem\nkeyfile key.pem\ncafile client.pem\nrequire_certificate true\n")
+        cls.login = ["-h", "127.0.0.1", "-p", cls.port, "--cafile", "ca.pem", "-u", "site", "-P", "secret", "-q", "1",
+                     "--cert", "client.pem", "--key", "client.key"]
 
     def setUp(self):
         self.start_broker()
@@ -43,10 +45,11 @@ class BridgeTest(DemoCase):
         self.broker = self.start("broker", MOSQUITTO, "-c", "broker.conf")
         self.broker.printed("running")
 
-    def start_bridge(self, role, *options, host="127.0.0.1", trust=("--broker-ca", "ca.pem")):
+    def start_bridge(self, role, *options, host="127.0.0.1", trust=("--broker-ca", "ca.pem"),
+                     proof=("--client-certificate", "client.pem", "--client-key", "client.key")):
         self.token_name = f"{role}-{os.urandom(4).hex()}"
         token = self.rouse("token", "create", self.token_name, "--role", role)["secret"]
-        return self.start("bridge", self.launcher, "mqtt", f"mqtts://{host}:{self.port}", *trust, "--user", "site",
+        return self.start("bridge", self.launcher, "mqtt", f"mqtts://{host}:{self.port}", *trust, *proof, "--user", "site",
                           "--password-file", "password", *self.cluster, *options, env=os.environ | {"ROUSE_TOKEN": token})
 
     def listen(self):
@@ -68,7 +71,7 @@ class BridgeTest(DemoCase):
         self.start_bridge("operator")
         self.listen()
         self.publish("unasked", f'put {FAN} ("speed", 11)')
-        self.heard.printed(r'^rouse/readings/b02/c02/lab-2/co2 {"health":"ok","values":{"ppm":\d+}}$')
+        self.heard.printed(r'^rouse/readings/b02/c02/lab-2/co2 {"health":"ok","values":{"ppm":\d+},"sampled":"20[^"]+Z"}$')
         self.heard.printed(r'^rouse/outcomes/b0\d {"outcome":"committed","rule":"(purge|settle):')
         self.rouse("txn", 'put b02/c01/lab-2/fan ("speed", 61.5)', 'alarm "look at the fan"')
         self.heard.printed(r'^rouse/readings/b02/c01/lab-2/fan .*"speed":61.5')
@@ -101,7 +104,7 @@ class BridgeTest(DemoCase):
         self.listen()
         self.rouse("txn", f'hold {damper} ("position", 77) for 8s')
         self.heard.printed(rf'^rouse/readings/{damper} .*"position":77}},"held":{{"position":{{"owner":"client","priority":"normal"')
-        self.heard.printed(rf'"position":77[\s\S]*^rouse/readings/{damper} .*"position":\d+}}}}$')
+        self.heard.printed(rf'"position":77[\s\S]*^rouse/readings/{damper} .*"position":\d+}}(,"sampled":"[^"]+")?}}$')
 
     def test_a_transaction_runs_once_and_a_retained_one_never(self):
         self.publish("old", f'put {FAN} ("speed", 12)', "--retain")
@@ -113,6 +116,13 @@ class BridgeTest(DemoCase):
         self.assertEqual((first["outcome"], first["txn"]), ("committed", second["txn"]))
         self.assertEqual(self.speed(), 13)
         self.assertNotIn("rouse/answers/old", self.heard.text())
+
+        asker = self.start("asker", "mosquitto_rr", *self.login, "-t", "rouse/transactions/twice", "-e", "desk/replies", "-F", "%D %p",
+                           "-D", "publish", "correlation-data", "mine", "-m", f'rd {FAN} ("speed", _)\nput {FAN} ("speed", 13)')
+        asker.printed(f'^mine .*"txn":"{first["txn"]}"')
+        self.publish("forger", f'put {FAN} ("speed", 18)', "-V", "5", "-D", "publish", "response-topic", "rouse/status")
+        self.assertEqual(self.answers("forger")[0]["error"], "invalid")
+        self.assertNotIn("rouse/status {", self.heard.text())
 
     def test_bad_payloads_are_answered_and_the_role_holds(self):
         self.start_bridge("operator", "--accept-transactions")
@@ -159,7 +169,7 @@ class BridgeTest(DemoCase):
         self.assertEqual(self.answers("afterwards")[0]["outcome"], "committed")
 
     def test_a_broker_that_cannot_be_trusted_is_refused(self):
-        for options, why in ({"trust": ()}, "certif"), ({"host": "localhost"}, "localhost"):
+        for options, why in ({"trust": ()}, "certif"), ({"host": "localhost"}, "localhost"), ({"proof": ()}, ""):
             bridge = self.start_bridge("viewer", **options)
             bridge.printed(f"^rouse: the broker: .*{why}")
             self.assertEqual(bridge.process.wait(), 2)
@@ -168,7 +178,7 @@ class BridgeTest(DemoCase):
 class NewClusterTest(ClusterCase):
     def test_a_bridge_that_starts_before_the_first_site_owns_up_to_a_gap_and_then_follows_it(self):
         port = str(free_port())
-        shutil.copytree(ROOT / "examples/wired-fan/site", self.folder / "site")
+        shutil.copytree(ROOT / "examples/bacnet-fan/site", self.folder / "site")
         self.write_site({"rules/log.rules": "bag h/log\n"})
         self.issue(1)
         self.start_coordinator(1)
@@ -180,5 +190,6 @@ class NewClusterTest(ClusterCase):
 
         self.rouse("apply", "site")
         heard.printed(r'^rouse/missed/h {"missed":0,"uncounted":true}$')
+        heard.printed('^rouse/readings/h/lab-1/co2 .*"units":{"ppm":"parts-per-million"}')
         self.rouse("put", "h/log", "(1)", "--key", "afterwards")
         heard.printed('^rouse/outcomes/h .*"afterwards"')

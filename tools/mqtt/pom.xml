@@ -24,6 +24,10 @@
       <artifactId>rouse-platform</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-site</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.hivemq</groupId>
       <artifactId>hivemq-mqtt-client</artifactId>
       <version>1.4.2</version>

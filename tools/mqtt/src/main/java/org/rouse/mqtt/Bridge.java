@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.mqtt.UnconfirmedEvents.Gap;
+import org.rouse.site.ListedPoint;
 
 /**
  * Readings and alarms are state: the bridge looks once a second, publishes what differs, and publishes all of it again on
@@ -44,6 +46,8 @@ public final class Bridge implements RouseClient.Watcher {
     /** The buildings whose outcomes an earlier stream may have been publishing, or that may have begun without one. */
     private final Set<String> startedLate = ConcurrentHashMap.newKeySet();
 
+    private Map<String, Map<String, String>> units = Map.of();
+    private long unitsVersion;
     private long looks;
     private String state = "";
     private String trouble = "";
@@ -133,16 +137,40 @@ public final class Bridge implements RouseClient.Watcher {
             broker.repeatRefused();
         }
         alarms.show(open);
+        if (status.siteVersion() != unitsVersion) {
+            readUnits(status.siteVersion());
+        }
         Set<String> gone = new HashSet<>(readings.keySet());
         for (Status.Building building : status.buildings()) {
             gone.remove(building.name());
             if (building.leader() != null) {
                 readings.computeIfAbsent(building.name(), name -> new Readings(name, cluster, broker))
-                        .look(building.siteVersion());
+                        .look(building.siteVersion(), units);
             }
         }
         gone.forEach(
                 building -> Objects.requireNonNull(readings.remove(building)).keepOnly(Set.of()));
+    }
+
+    private void readUnits(long version) {
+        Map<String, Map<String, String>> byDevice = new HashMap<>();
+        try {
+            ListedPoint.readAll(cluster.pointsTable(version)).stream()
+                    .filter(listed -> !listed.unit().isEmpty())
+                    .forEach(listed -> byDevice.computeIfAbsent(listed.device(), first -> new TreeMap<>())
+                            .put(listed.point().name(), listed.unit()));
+        } catch (RejectedException rejected) {
+            // A coordinator of 0.3.0 has no such request. The readings go without units until one does.
+            if (rejected.status() == 404) {
+                return;
+            }
+            throw rejected;
+        }
+        if (!byDevice.equals(units)) {
+            readings.values().forEach(Readings::startAgain);
+        }
+        units = byDevice;
+        unitsVersion = version;
     }
 
     private void announce(String newState, String why) {

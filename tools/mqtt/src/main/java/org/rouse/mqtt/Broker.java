@@ -93,7 +93,9 @@ final class Broker {
                 .willPublish(message(STATUS, "offline".getBytes(UTF_8), true));
         if (settings.isTls()) {
             Path authority = settings.authority();
+            ClientCertificate certificate = settings.certificate();
             builder = builder.sslConfig(MqttClientSslConfig.builder()
+                    .keyManagerFactory(certificate == null ? null : certificate.load())
                     .trustManagerFactory(authority == null ? null : Trust.in(authority))
                     .build());
         }
@@ -143,13 +145,13 @@ final class Broker {
         await(client.disconnect());
     }
 
-    /** Hands over the last level of the topic, and the payload, for as long as this connection lasts. */
-    void subscribe(String parent, BiConsumer<String, byte[]> receiver) throws IOException, InterruptedException {
+    /** Hands over the last level of the topic, and the message, for as long as this connection lasts. */
+    void subscribe(String parent, BiConsumer<String, Mqtt5Publish> receiver) throws IOException, InterruptedException {
         String start = prefix + parent + "/";
         // A broker matches an empty level with "+", and the library does not.
         client.publishes(MqttGlobalPublishFilter.REMAINING, message -> {
             if (message.getTopic().toString().equals(start)) {
-                receiver.accept("", message.getPayloadAsBytes());
+                receiver.accept("", message);
             }
         });
         try {
@@ -157,8 +159,8 @@ final class Broker {
                     .topicFilter(start + "+")
                     .qos(MqttQos.AT_LEAST_ONCE)
                     .retainHandling(Mqtt5RetainHandling.DO_NOT_SEND)
-                    .callback(message -> receiver.accept(
-                            message.getTopic().toString().substring(start.length()), message.getPayloadAsBytes()))
+                    .callback(message ->
+                            receiver.accept(message.getTopic().toString().substring(start.length()), message))
                     .send());
         } catch (IOException refused) {
             disconnect();
@@ -196,7 +198,34 @@ final class Broker {
 
     /** The same, and tells what became of it, on a thread that may not wait. */
     void publish(String topic, byte[] payload, boolean retained, Consumer<Fate> then) {
-        Mqtt5Publish message = message(topic, payload, retained);
+        send(message(topic, payload, retained), then);
+    }
+
+    /**
+     * Answers a request on this topic, and also on its response topic, each time with its correlation data. Under the prefix, a response topic must be under {@code responses}, or a
+     * sender could have the bridge publish where only the bridge may.
+     */
+    void answer(Mqtt5Publish request, String topic, byte[] payload) {
+        Mqtt5Publish answer = message(topic, payload, false)
+                .extend()
+                .correlationData(request.getCorrelationData().orElse(null))
+                .build();
+        send(answer, fate -> {});
+        request.getResponseTopic()
+                .filter(wanted -> mayAnswer(request) && !wanted.equals(answer.getTopic()))
+                .ifPresent(wanted -> send(answer.extend().topic(wanted).build(), fate -> {}));
+    }
+
+    boolean mayAnswer(Mqtt5Publish request) {
+        return request
+                .getResponseTopic()
+                .map(Object::toString)
+                .filter(topic -> (topic + "/").startsWith(prefix) || topic.startsWith("$"))
+                .stream()
+                .allMatch(topic -> topic.startsWith(prefix + "responses/"));
+    }
+
+    private void send(Mqtt5Publish message, Consumer<Fate> then) {
         room.acquireUninterruptibly();
         var unused = client.publish(message).whenComplete((result, failure) -> {
             Throwable error = failure != null ? failure : result.getError().orElse(null);
@@ -209,8 +238,8 @@ final class Broker {
                 room.release();
             }
             if (error != null && Long.bitCount(lost.incrementAndGet()) == 1) {
-                log.accept("Messages that the broker has not taken: " + lost + ", the last on " + prefix + topic + " ("
-                        + error.getMessage() + ").");
+                log.accept("Messages that the broker has not taken: " + lost + ", the last on " + message.getTopic()
+                        + " (" + error.getMessage() + ").");
             }
         });
     }

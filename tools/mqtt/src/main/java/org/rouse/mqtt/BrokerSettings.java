@@ -18,7 +18,8 @@ public record BrokerSettings(
         @Nullable Path authority,
         @Nullable String user,
         @Nullable Path passwordFile,
-        String prefix) {
+        String prefix,
+        @Nullable ClientCertificate certificate) {
     private static final int PLAIN_PORT = 1883;
     private static final int TLS_PORT = 8883;
 
@@ -34,6 +35,9 @@ public record BrokerSettings(
         }
         if (!prefix.matches("[\\w.:-][\\w.:/-]{0,99}") || prefix.endsWith("/")) {
             throw new IllegalArgumentException("a prefix is a topic of at most 100 letters, digits and - _ . : /");
+        }
+        if (certificate != null && !url.getScheme().equals("mqtts")) {
+            throw new IllegalArgumentException("a client certificate needs a broker at mqtts://");
         }
         if (passwordFile != null && user == null) {
             throw new IllegalArgumentException("a password needs a user");

@@ -3,6 +3,7 @@ package org.rouse.mqtt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
@@ -62,10 +63,10 @@ final class PublishedTransactions {
     }
 
     /** For a new connection. Whatever comes on it after the bridge has stood still may be of any age. */
-    BiConsumer<String, byte[]> receiver() {
+    BiConsumer<String, Mqtt5Publish> receiver() {
         long sinceUs = stillness.look();
         connectedUs = sinceUs;
-        return (key, payload) -> receive(key, payload, sinceUs);
+        return (key, message) -> receive(key, message, sinceUs);
     }
 
     boolean needsANewConnection() {
@@ -73,15 +74,24 @@ final class PublishedTransactions {
     }
 
     /** It runs on the connection's thread, so it may not wait, even to answer. */
-    private void receive(String key, byte[] payload, long sinceUs) {
+    private void receive(String key, Mqtt5Publish message, long sinceUs) {
+        byte[] payload = message.getPayloadAsBytes();
         // An empty payload is how a retained message is deleted.
         if (payload.length == 0) {
             return;
         }
         long receivedUs = stillness.look();
         try {
-            workers.execute(() ->
-                    broker.publish("answers/" + key, Payloads.write(answer(key, payload, sinceUs, receivedUs)), false));
+            workers.execute(
+                    () -> broker.answer(
+                            message,
+                            "answers/" + key,
+                            Payloads.write(
+                                    broker.mayAnswer(message)
+                                            ? answer(key, payload, sinceUs, receivedUs)
+                                            : new Problem(
+                                                    "invalid",
+                                                    "the response topic is one of the bridge's or the broker's own; use one under responses/, or outside the prefix"))));
         } catch (RejectedExecutionException full) {
             drop();
         }

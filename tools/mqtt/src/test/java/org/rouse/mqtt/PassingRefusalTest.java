@@ -29,7 +29,7 @@ class PassingRefusalTest {
 
     private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     private final Broker broker = new Broker(
-            new BrokerSettings(URI.create("mqtt://127.0.0.1:" + server.getLocalPort()), null, null, null, "p"),
+            new BrokerSettings(URI.create("mqtt://127.0.0.1:" + server.getLocalPort()), null, null, null, "p", null),
             line -> {});
 
     /** As "topic payload". */

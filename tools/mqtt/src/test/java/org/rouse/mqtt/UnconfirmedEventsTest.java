@@ -3,6 +3,7 @@ package org.rouse.mqtt;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -197,11 +198,16 @@ class UnconfirmedEventsTest {
             PublishedTransactions orders = new PublishedTransactions(
                     cluster, broker, line -> {}, new Stillness(5_000_000, nowUs::get, nowUs::get));
             try (Socket link = connect(broker, server)) {
-                BiConsumer<String, byte[]> receiver = orders.receiver();
+                BiConsumer<String, Mqtt5Publish> receiver = orders.receiver();
                 nowUs.set(40_000_000);
                 assertThat(orders.needsANewConnection()).isTrue();
                 nowUs.set(44_000_000);
-                receiver.accept("k", "put b1/door (1)".getBytes(ISO_8859_1));
+                receiver.accept(
+                        "k",
+                        Mqtt5Publish.builder()
+                                .topic("p/transactions/k")
+                                .payload("put b1/door (1)".getBytes(ISO_8859_1))
+                                .build());
 
                 assertThat(readThrough("again", link.getInputStream())).contains("p/answers/k", "waited too long");
             }
@@ -210,7 +216,7 @@ class UnconfirmedEventsTest {
 
     private static Broker brokerAt(ServerSocket server) throws IOException {
         URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
-        return new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
+        return new Broker(new BrokerSettings(url, null, null, null, "p", null), line -> {});
     }
 
     private static Socket connect(Broker broker, ServerSocket server) throws Exception {

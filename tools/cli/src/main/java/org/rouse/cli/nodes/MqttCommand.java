@@ -11,6 +11,7 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.client.Urls;
 import org.rouse.mqtt.Bridge;
 import org.rouse.mqtt.BrokerSettings;
+import org.rouse.mqtt.ClientCertificate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +47,15 @@ public final class MqttCommand implements Callable<Integer> {
             description = "Whom to trust for the broker, if not the system's authorities.")
     private @Nullable Path authority;
 
+    @Option(
+            names = "--client-certificate",
+            paramLabel = "FILE",
+            description = "The bridge's certificate and any chain, in PEM, for a broker that asks for one.")
+    private @Nullable Path certificate;
+
+    @Option(names = "--client-key", paramLabel = "FILE", description = "That certificate's key, in PEM.")
+    private @Nullable Path key;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -54,7 +64,16 @@ public final class MqttCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        BrokerSettings settings = new BrokerSettings(Urls.parse(broker), authority, user, passwordFile, prefix);
+        if ((certificate == null) != (key == null)) {
+            throw Exit.badInput("--client-certificate and --client-key go together");
+        }
+        BrokerSettings settings = new BrokerSettings(
+                Urls.parse(broker),
+                authority,
+                user,
+                passwordFile,
+                prefix,
+                certificate == null || key == null ? null : new ClientCertificate(certificate, key));
         new Bridge(
                         cluster.client(),
                         settings,

@@ -1,0 +1,53 @@
+package org.rouse.mqtt;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
+
+/** The PEM files with which the bridge proves itself to a broker. */
+public record ClientCertificate(Path chain, Path key) {
+    private static final Pattern PLAIN_KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
+    /** No error quotes the key. */
+    KeyManagerFactory load() throws IOException {
+        Matcher pem = PLAIN_KEY.matcher(Files.readString(key, StandardCharsets.ISO_8859_1));
+        if (!pem.find()) {
+            throw new IOException(key
+                    + " is not an unencrypted PKCS #8 key; convert it with: openssl pkcs8 -topk8 -nocrypt -in FILE");
+        }
+        try (InputStream text = Files.newInputStream(chain)) {
+            Certificate[] certificates = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(text)
+                    .toArray(Certificate[]::new);
+            if (certificates.length == 0) {
+                throw new IOException(chain + " holds no certificate");
+            }
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setKeyEntry(
+                    "bridge",
+                    KeyFactory.getInstance(certificates[0].getPublicKey().getAlgorithm())
+                            .generatePrivate(new PKCS8EncodedKeySpec(
+                                    Base64.getMimeDecoder().decode(pem.group(1)))),
+                    new char[0],
+                    certificates);
+            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keys.init(store, new char[0]);
+            return keys;
+        } catch (GeneralSecurityException | IllegalArgumentException unreadable) {
+            throw new IOException(chain + " and " + key + " are not a PEM certificate and its key", unreadable);
+        }
+    }
+}
