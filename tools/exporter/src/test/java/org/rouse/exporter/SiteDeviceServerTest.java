@@ -195,8 +195,7 @@ class SiteDeviceServerTest {
     void aSilentDeviceShowsInItsHealthItsPointsAndItsBuildingsAlarms() {
         subscribe(ALARMS, SubscribeCov.Notices.UNCONFIRMED);
         tell("silent", 20);
-        server.take(List.of(
-                new OpenAlarm("c1", "h", "silent", "h/d", "no answer", null, 1, true, true, false, false, null, null)));
+        server.take(List.of(new OpenAlarm("c1", "h", "silent", "h/d", "no answer", null, 1)));
 
         assertThat(notices()).containsExactly("0.0", "1.0");
         assertThat(read(ALARMS, PropertyRef.DESCRIPTION)).containsExactly(Tag.of("silent h/d: no answer"));

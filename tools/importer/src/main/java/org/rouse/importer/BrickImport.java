@@ -1,9 +1,9 @@
 package org.rouse.importer;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
