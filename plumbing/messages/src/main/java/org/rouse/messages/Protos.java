@@ -2,8 +2,10 @@ package org.rouse.messages;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.ConditionData;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TupleData;
@@ -22,9 +24,28 @@ import org.rouse.tuples.Value;
 public final class Protos {
     private static final int DIGITS_IN_A_LONG = 18;
 
+    private static final int LARGEST_RECENT_BYTES = 32;
+    /** Threads share it with no lock, since what it holds never changes. */
+    private static final @Nullable Encoded[] RECENT = new Encoded[1_024];
+
+    private record Encoded(Value value, ValueData data) {}
+
     private Protos() {}
 
     public static ValueData data(Value value) {
+        int slot = value.hashCode() & (RECENT.length - 1);
+        Encoded recent = RECENT[slot];
+        if (recent != null && recent.value.equals(value)) {
+            return recent.data;
+        }
+        ValueData data = encode(value);
+        if (data.getSerializedSize() <= LARGEST_RECENT_BYTES) {
+            RECENT[slot] = new Encoded(value, data);
+        }
+        return data;
+    }
+
+    private static ValueData encode(Value value) {
         ValueData.Builder data = ValueData.newBuilder();
         if (value instanceof Value.Text text) {
             data.setText(text.text());
@@ -107,7 +128,9 @@ public final class Protos {
     }
 
     public static Pattern pattern(List<ConditionData> data) {
-        return new Pattern(data.stream().map(Protos::condition).toList());
+        Condition[] conditions = new Condition[data.size()];
+        Arrays.setAll(conditions, position -> condition(data.get(position)));
+        return new Pattern(List.of(conditions));
     }
 
     public static Urgency urgency(Priority priority) {

@@ -94,9 +94,7 @@ final class Connection extends ByteToMessageDecoder {
                 return;
             }
             if (context.channel().isWritable()) {
-                ByteBuf signOfLife = context.alloc().ioBuffer();
-                StreamFrames.write(signOfLife, "", new byte[0]);
-                var unused = context.writeAndFlush(signOfLife);
+                var unused = context.writeAndFlush(StreamFrames.signOfLife());
             }
             keepAlive(context);
         };

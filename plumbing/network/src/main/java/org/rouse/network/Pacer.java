@@ -1,5 +1,7 @@
 package org.rouse.network;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Limits how often a reactor wakes. Waking costs several times what handling a message does, so one that is woken all the time naps
  * instead, and then handles what has gathered. A quiet one, or a short burst, never waits.
@@ -11,8 +13,16 @@ final class Pacer {
 
     private static final long RUSH_LINGERS_US = 20_000;
 
+    private static final long LATELY_US = 50_000;
+    /** A stream is more than one message in this time, beyond a burst. */
+    private static final long STREAM_GAP_US = 1_000;
+
+    private static final int BURST_MESSAGES = 64;
+
     final long napUs;
     private long nextWakeUs = Long.MIN_VALUE;
+    private long streamUs = Long.MIN_VALUE;
+    private final AtomicLong wakeByUs = new AtomicLong(Long.MIN_VALUE);
     private volatile long hurriedUntilUs = Long.MIN_VALUE;
     private volatile long rushUntilUs = Long.MIN_VALUE;
 
@@ -27,14 +37,35 @@ final class Pacer {
         }
         boolean naps = nextWakeUs > nowUs;
         nextWakeUs = Math.min(Math.max(nextWakeUs, nowUs - BURST_WAKES * napUs) + napUs, nowUs + 4 * napUs);
-        if (naps) {
+        return naps;
+    }
+
+    /** How long a nap lasts that begins now. */
+    long napUs(long nowUs) {
+        long leftUs = Math.max(wakeByUs.get(), nowUs) - nowUs;
+        return leftUs > 0 ? Math.min(napUs, leftUs) : napUs;
+    }
+
+    /** No nap is to pass this time. Of several such times only the next is kept. */
+    void wakeBy(long atUs, long nowUs) {
+        wakeByUs.updateAndGet(earlierUs -> earlierUs > nowUs ? Math.min(earlierUs, atUs) : atUs);
+    }
+
+    /** So many sockets had something to read. A stream is judged by these, since a reactor that is always working seldom wakes. */
+    void heard(int sockets, long nowUs) {
+        long burstUs = BURST_MESSAGES * STREAM_GAP_US;
+        streamUs = Math.min(Math.max(streamUs, nowUs - burstUs) + sockets * STREAM_GAP_US, nowUs + burstUs);
+        if (streamUs > nowUs) {
             rushUntilUs = nowUs + RUSH_LINGERS_US;
         }
-        return naps;
     }
 
     void hurry(long nowUs) {
         hurriedUntilUs = nowUs + HURRY_US;
+    }
+
+    boolean wasBusyLately(long nowUs) {
+        return nowUs - LATELY_US < Math.max(hurriedUntilUs, rushUntilUs);
     }
 
     boolean isHurried(long nowUs) {

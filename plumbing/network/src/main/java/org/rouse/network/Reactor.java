@@ -25,11 +25,14 @@ import org.rouse.network.TurnTaker.State;
 public final class Reactor implements AutoCloseable {
     private static final long ORIGIN_NS = System.nanoTime();
     /** How long work waits before it is worth another thread. */
-    private static final long PATIENCE_US = 2_000;
+    private static final long PATIENCE_US = 3_000;
 
     private static final long HURRIED_PATIENCE_US = 100;
     private static final long READ_EVERY_US = 200;
     private static final long WATCH_EVERY_US = 10_000;
+    /** While the reactor is mostly idle, and the watch itself would be much of its work. */
+    private static final long IDLE_WATCH_EVERY_US = 40_000;
+
     private static final long LONGEST_WAIT_US = 60_000_000;
     /** Java's selector counts whole milliseconds, so less than one is slept in pieces, with a look at the sockets after each. */
     private static final long LONGEST_DEAF_US = 300;
@@ -252,6 +255,9 @@ public final class Reactor implements AutoCloseable {
     }
 
     private @Nullable TurnTaker takeReady() {
+        if (ready.isEmpty()) {
+            return null;
+        }
         for (Iterator<TurnTaker> waiting = ready.iterator(); waiting.hasNext(); ) {
             TurnTaker taker = waiting.next();
             if (taker.isPrompt() || runningLoops < mostLoopsAtOnce) {
@@ -268,7 +274,7 @@ public final class Reactor implements AutoCloseable {
         long waitUs = Math.max(1, Math.min(nextDueUs() - nowUs, LONGEST_WAIT_US));
         napping = pacer.naps(nowUs);
         if (napping) {
-            waitUs = pacer.napUs;
+            waitUs = pacer.napUs(nowUs);
         } else if (Sockets.KIND == SocketKind.JAVA && waitUs < 1_000) {
             napping = true;
             waitUs = Math.min(waitUs, LONGEST_DEAF_US);
@@ -332,8 +338,12 @@ public final class Reactor implements AutoCloseable {
 
     private void watch() {
         while (callForWhatWaits()) {
-            LockSupport.parkNanos(WATCH_EVERY_US * 1_000);
+            LockSupport.parkNanos((isMostlyIdle() ? IDLE_WATCH_EVERY_US : WATCH_EVERY_US) * 1_000);
         }
+    }
+
+    private synchronized boolean isMostlyIdle() {
+        return awake() == 0 && !pacer.wasBusyLately(nowUs());
     }
 
     private synchronized boolean callForWhatWaits() {

@@ -1,7 +1,11 @@
 package org.rouse.network;
 
-import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,30 +74,36 @@ final class SendQueue {
         if (open == null || letters.isEmpty()) {
             return;
         }
-        ByteBuf batch = open.alloc().ioBuffer(4_096);
+        List<Letter> taken = new ArrayList<>(4);
+        int bytes = 0;
         long costBytes = 0;
         for (Letter letter; costBytes < BATCH_BYTES && (letter = letters.poll()) != null; ) {
-            StreamFrames.write(batch, letter.mailbox, letter.message);
+            taken.add(letter);
+            bytes += StreamFrames.sizeBytes(letter.mailbox, letter.message);
             costBytes += letter.costBytes();
         }
+        // Java's TLS works on arrays, so a pooled buffer would only be copied into one.
+        ByteBuffer batch = ByteBuffer.allocate(bytes);
+        taken.forEach(letter -> StreamFrames.write(batch, letter.mailbox, letter.message));
         long writtenBytes = costBytes;
-        var unused = open.writeAndFlush(batch).addListener(done -> unsentBytes.addAndGet(-writtenBytes));
+        var unused = open.writeAndFlush(Unpooled.wrappedBuffer(batch.array()))
+                .addListener(done -> unsentBytes.addAndGet(-writtenBytes));
         if (!letters.isEmpty()) {
             askToWrite();
         }
     }
 
     private static final class Letter {
-        final String mailbox;
+        final byte[] mailbox;
         final byte[] message;
 
         Letter(String mailbox, byte[] message) {
-            this.mailbox = mailbox;
+            this.mailbox = mailbox.getBytes(StandardCharsets.UTF_8);
             this.message = message;
         }
 
         long costBytes() {
-            return (long) message.length + mailbox.length() + Inlet.OVERHEAD_BYTES;
+            return (long) message.length + mailbox.length + Inlet.OVERHEAD_BYTES;
         }
     }
 }

@@ -3,8 +3,9 @@ package org.rouse.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 
 /**
@@ -19,10 +20,17 @@ final class StreamFrames {
 
     private StreamFrames() {}
 
-    static void write(ByteBuf out, String mailbox, byte[] message) {
-        out.writeByte(VERSION).writeShort(ByteBufUtil.utf8Bytes(mailbox)).writeInt(message.length);
-        out.writeCharSequence(mailbox, UTF_8);
-        out.writeBytes(message);
+    static int sizeBytes(byte[] mailbox, byte[] message) {
+        return HEADER_BYTES + mailbox.length + message.length;
+    }
+
+    static void write(ByteBuffer out, byte[] mailbox, byte[] message) {
+        out.put((byte) VERSION).putShort((short) mailbox.length).putInt(message.length);
+        out.put(mailbox).put(message);
+    }
+
+    static ByteBuf signOfLife() {
+        return Unpooled.buffer(HEADER_BYTES).writeByte(VERSION).writeZero(HEADER_BYTES - 1);
     }
 
     /** Reads every whole frame. One that is too long is refused by its header, before any of it is kept. */

@@ -23,6 +23,9 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
 
     public static final Duration SHORT_NAP = Duration.ofNanos(200_000);
 
+    /** How far apart the entries of one beat reach a busy node from the others. */
+    private static final long COMPANY_US = 500;
+
     private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
     private static final long LONGEST_DELAY_US = TimeUnit.DAYS.toMicros(36_500);
 
@@ -101,7 +104,7 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     public void inCompany(Runnable task) {
         reactor.gather(task);
         if (isRushed()) {
-            after(reactor.pacer.napUs / 2, reactor::releaseGathered);
+            punctually(COMPANY_US, reactor::releaseGathered);
         } else {
             reactor.releaseGathered();
         }
@@ -112,6 +115,14 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
         TimerHeap.Slot slot = new TimerHeap.Slot(nowUs() + Math.min(Math.max(0, delayUs), LONGEST_DELAY_US), task);
         onLoop(() -> timers.add(slot));
         return () -> onLoop(() -> timers.remove(slot));
+    }
+
+    @Override
+    public Timer punctually(long delayUs, Runnable task) {
+        Timer timer = after(delayUs, task);
+        long nowUs = nowUs();
+        reactor.pacer.wakeBy(nowUs + delayUs, nowUs);
+        return timer;
     }
 
     /** Works something out on the loop, for another thread to wait on. What it throws fails only the future. */

@@ -117,11 +117,38 @@ class ReactorTest {
             pacer.naps(nowUs++);
         }
         assertThat(pacer.naps(nowUs)).isTrue();
-        assertThat(pacer.gathers(nowUs)).isTrue();
 
         pacer.hurry(nowUs);
 
         assertThat(pacer.naps(nowUs)).isFalse();
+    }
+
+    @Test
+    void aStreamOfMessagesIsGatheredEvenByAReactorThatNeverHasTimeToNap() {
+        Pacer pacer = new Pacer(1_000);
+        long nowUs = 0;
+        for (; nowUs < 1_000_000; nowUs += 5_000) {
+            pacer.heard(4, nowUs);
+            assertThat(pacer.gathers(nowUs)).isFalse();
+        }
+        for (; nowUs < 1_100_000; nowUs += 5_000) {
+            pacer.heard(15, nowUs);
+        }
+        assertThat(pacer.gathers(nowUs)).isTrue();
+        assertThat(pacer.gathers(nowUs + 100_000)).isFalse();
+
+        pacer.hurry(nowUs);
         assertThat(pacer.gathers(nowUs)).isFalse();
+    }
+
+    @Test
+    void aNapEndsAtTheNextPunctualTimer() {
+        Pacer pacer = new Pacer(1_000);
+        pacer.wakeBy(8_000, 0);
+        pacer.wakeBy(40_000, 100);
+
+        assertThat(pacer.napUs(5_000)).isEqualTo(1_000);
+        assertThat(pacer.napUs(7_700)).isEqualTo(300);
+        assertThat(pacer.napUs(8_100)).isEqualTo(1_000);
     }
 }

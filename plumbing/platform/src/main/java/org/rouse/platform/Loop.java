@@ -28,6 +28,11 @@ public interface Loop {
 
     Timer after(long delayUs, Runnable task);
 
+    /** As {@link #after}, for a task that other nodes do at the same moment. A loop that naps between its tasks wakes for it. */
+    default Timer punctually(long delayUs, Runnable task) {
+        return after(delayUs, task);
+    }
+
     /**
      * As {@link #after}, for a task that only looks whether anything is due. A loop that knows its whole world to be idle may put it
      * off.

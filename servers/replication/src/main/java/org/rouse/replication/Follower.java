@@ -20,9 +20,15 @@ import org.rouse.replication.store.Snapshot;
 /**
  * Takes what one term's leader sends. It reports only what is synced, once for each sync; while its disk is slow it
  * repeats the last report, so that the leader still knows it to be alive.
+ *
+ * <p>In a stream of entries it applies only at its tick. So the leader never waits for that, and the code runs several times in a row. No
+ * safety rests on when a member takes note of a commit: the word of it might as well have been slow.
  */
 final class Follower {
     private static final long REPORT_US = 150_000;
+
+    private static final long STREAM_GAP_US = 45_000;
+    private static final int APPENDS_OF_A_STREAM = 32;
 
     private final String leader;
     private final int term;
@@ -34,6 +40,11 @@ final class Follower {
     private long snapshotIndex;
     private boolean saving;
     private long durableIndex;
+    private int appendsInARow;
+    private long appendedUs;
+    /** As far as the leader has said, and this log is known to agree with the leader's. */
+    private long committedIndex;
+
     private boolean reportDue = true;
     private long reportedUs;
     private long remindedUs = Long.MIN_VALUE;
@@ -59,8 +70,10 @@ final class Follower {
         if (append.getHurried()) {
             outbox.seat().loop().hurry();
         }
-        OptionalLong agreed = raft.accept(leader, term, append);
+        boolean streams = continuesAStream(append);
+        OptionalLong agreed = raft.accept(leader, term, append, streams ? raft.commitIndex() : append.getCommitIndex());
         if (agreed.isPresent()) {
+            committedIndex = Math.min(append.getCommitIndex(), agreed.getAsLong());
             agreesUpTo(agreed.getAsLong());
             rest = mayRest(append) ? append.getRest() : null;
             reportDue |= rest != null || outbox.seat().nowUs() - reportedUs >= REPORT_US;
@@ -71,6 +84,18 @@ final class Follower {
                 .setGap(Gap.newBuilder()
                         .setLast(raft.last())
                         .setCommitted(Objects.requireNonNull(raft.find(raft.commitIndex())))));
+    }
+
+    private boolean continuesAStream(Append append) {
+        long nowUs = outbox.seat().nowUs();
+        boolean continues = append.getEntriesCount() == 1
+                && append.getEntries(0).hasCommand()
+                && nowUs - appendedUs < STREAM_GAP_US
+                && outbox.boot().hasRejoined();
+        appendedUs = nowUs;
+        appendsInARow = continues ? Math.min(appendsInARow + 1, APPENDS_OF_A_STREAM) : 0;
+        // A waiting client would notice the whole of a batch that it came behind.
+        return appendsInARow == APPENDS_OF_A_STREAM && !append.getHurried();
     }
 
     boolean isResting() {
@@ -136,6 +161,9 @@ final class Follower {
 
     /** Only a voter reminds: it makes the other hold back, so it must be able to stand in its place. */
     void tick() {
+        if (raft.term() == term) {
+            raft.commit(committedIndex);
+        }
         long nowUs = outbox.seat().nowUs();
         if (raft.term() == term
                 && raft.voters().contains(outbox.seat().self())

@@ -240,7 +240,7 @@ final class Raft {
     }
 
     /** Returns the index up to which the log now agrees with the leader's, or nothing if the append does not fit. */
-    OptionalLong accept(String leader, int term, Append append) {
+    OptionalLong accept(String leader, int term, Append append, long commitIndex) {
         Position previous = append.getPrevious();
         List<Entry> entries = append.getEntriesList();
         // MicroRaft ignores the whole of an append that starts below its commit index.
@@ -261,7 +261,7 @@ final class Raft {
                 .setPreviousLogIndex(previous.getIndex())
                 .setPreviousLogTerm(previous.getTerm())
                 .setLogEntries(Models.numbered(previous.getIndex() + 1, entries.subList(known, entries.size())))
-                .setCommitIndex(append.getCommitIndex())
+                .setCommitIndex(commitIndex)
                 .build());
         return reply instanceof AppendEntriesSuccessResponse success
                 ? OptionalLong.of(

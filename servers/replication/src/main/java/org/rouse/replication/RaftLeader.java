@@ -1,10 +1,10 @@
 package org.rouse.replication;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,11 @@ final class RaftLeader {
         for (; entry.length - from > pieceBytes; from += pieceBytes) {
             queue.add(Entry.newBuilder().setFragment(ByteString.copyFrom(entry, from, pieceBytes)));
         }
-        queue.add(Entry.newBuilder().setCommand(ByteString.copyFrom(entry, from, entry.length - from)));
+        queue.add(Entry.newBuilder()
+                .setCommand(
+                        from == 0
+                                ? UnsafeByteOperations.unsafeWrap(entry)
+                                : ByteString.copyFrom(entry, from, entry.length - from)));
         queuedBytes += entry.length;
     }
 
@@ -215,8 +219,14 @@ final class RaftLeader {
                 && successor == null
                 && !givingUp
                 && !recovering
-                && raft.members().getLearnersCount() == 0
-                && (wantedVoters.isEmpty() || Set.copyOf(wantedVoters).equals(Set.copyOf(raft.voters())));
+                && hasTheWantedMembers();
+    }
+
+    private boolean hasTheWantedMembers() {
+        List<String> voters = raft.voters();
+        return raft.members().getLearnersCount() == 0
+                && (wantedVoters.isEmpty()
+                        || (wantedVoters.size() == voters.size() && voters.containsAll(wantedVoters)));
     }
 
     void handOver(String node, Haste newHaste) {
@@ -292,6 +302,7 @@ final class RaftLeader {
 
     private void changeMembers() {
         if (wantedVoters.isEmpty()
+                || hasTheWantedMembers()
                 || raft.commitIndex() < openingIndex
                 || raft.isChangingMembers()
                 || successor != null

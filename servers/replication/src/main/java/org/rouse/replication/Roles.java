@@ -1,8 +1,8 @@
 package org.rouse.replication;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Members;
@@ -171,14 +171,14 @@ final class Roles {
 
     /** The other nodes that this member depends on. */
     List<String> others() {
-        return Stream.of(
-                        raft.voters().stream(),
-                        raft.members().getLearnersList().stream(),
-                        Stream.ofNullable(raft.leader()))
-                .flatMap(nodes -> nodes)
-                .filter(node -> !node.equals(seat.self()))
-                .distinct()
-                .toList();
+        List<String> others = new ArrayList<>(raft.voters());
+        others.addAll(raft.members().getLearnersList());
+        String followed = raft.leader();
+        if (followed != null && !others.contains(followed)) {
+            others.add(followed);
+        }
+        others.remove(seat.self());
+        return others;
     }
 
     private void reviewRest(boolean disturbed) {

@@ -41,12 +41,10 @@ class ScriptedPeersTest {
                 .setNode(host.name)
                 .setBoot(sent.get(0).getBoot())
                 .build();
-        ByteString command = ByteString.copyFrom(
-                ByteBuffer.allocate(16).putLong(TERM).putLong(1).array());
         Append.Builder append = Append.newBuilder()
                 .addEntries(entry().setMembers(Members.newBuilder().addAllVoters(cluster.founders)))
                 .addEntries(entry().setRejoined(own))
-                .addEntries(entry().setCommand(command))
+                .addEntries(entry().setCommand(command(1)))
                 .setCommitIndex(2);
         say(SECOND, Messages.inTerm(TERM).setAppend(append));
         cluster.run(600 * MS);
@@ -119,6 +117,23 @@ class ScriptedPeersTest {
     }
 
     @Test
+    void aStreamOfEntriesIsAppliedInBatchesAndAsFarAsItIsKnownToBeCommitted() {
+        List<Integer> applied = new ArrayList<>();
+        for (int count = 2; count <= 100; count++) {
+            Append.Builder append = Append.newBuilder()
+                    .setPrevious(Models.position(COMMAND_INDEX + count - 2L, TERM))
+                    .addEntries(entry().setCommand(command(count)))
+                    .setCommitIndex(COMMAND_INDEX + count - 2L);
+            say(SECOND, Messages.inTerm(TERM).setAppend(append));
+            applied.add(host.machine().count);
+        }
+        cluster.run(60 * MS);
+
+        assertThat(applied.stream().skip(40).distinct()).hasSizeBetween(5, 8);
+        assertThat(host.machine().count).isEqualTo(99);
+    }
+
+    @Test
     void aMachineThatThrowsStopsTheNode() {
         Append.Builder append = Append.newBuilder()
                 .setPrevious(Models.position(COMMAND_INDEX, TERM))
@@ -167,6 +182,11 @@ class ScriptedPeersTest {
 
     private Envelope last(Predicate<Envelope> kind) {
         return sent.stream().filter(kind).reduce((earlier, later) -> later).orElseThrow();
+    }
+
+    private static ByteString command(long count) {
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(16).putLong(TERM).putLong(count).array());
     }
 
     private static Entry.Builder entry() {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BarredToken;
 import org.rouse.messages.proto.BuildingPlan;
-import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -23,6 +22,7 @@ import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.clients.DecisionRun;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Proposals;
@@ -160,7 +160,7 @@ public final class Shard implements Replica.Machine {
     }
 
     /** What the last entry decided, and a few thousand decisions before. A cursor counts the shard's decisions. */
-    public Decisions decisionsAfter(long cursor) {
+    public DecisionRun decisionsAfter(long cursor) {
         return ledger.recent().decisionsAfter(cursor);
     }
 

@@ -1,8 +1,7 @@
 package org.rouse.tuples;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.List;
+import java.util.StringJoiner;
 
 /** Fits the tuples of its length whose fields meet its conditions. */
 public record Pattern(List<Condition> conditions) {
@@ -24,6 +23,8 @@ public record Pattern(List<Condition> conditions) {
 
     @Override
     public String toString() {
-        return conditions.stream().map(Condition::toString).collect(joining(", ", "(", ")"));
+        StringJoiner text = new StringJoiner(", ", "(", ")");
+        conditions.forEach(condition -> text.add(condition.toString()));
+        return text.toString();
     }
 }

@@ -5,11 +5,11 @@ import java.math.BigDecimal;
 /** One field of a tuple. {@code toString} gives it as the rule language writes it. */
 public sealed interface Value {
     static Value of(String text) {
-        return new Text(text);
+        return CommonValues.text(text);
     }
 
     static Value of(long number) {
-        return new Decimal(BigDecimal.valueOf(number));
+        return CommonValues.whole(number);
     }
 
     static Value of(BigDecimal number) {
@@ -17,7 +17,7 @@ public sealed interface Value {
     }
 
     static Value of(boolean truth) {
-        return new Bool(truth);
+        return truth ? CommonValues.TRUE : CommonValues.FALSE;
     }
 
     /** Whether both are numbers, and differ by no more than the distance. */

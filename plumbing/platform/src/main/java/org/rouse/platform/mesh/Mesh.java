@@ -233,7 +233,8 @@ public final class Mesh implements Transport {
             isOwed |= link.unansweredUs(nowUs) >= 0 || link.relay() != null;
         }
         if (coordinator || (isOwed && ticking.compareAndSet(false, true))) {
-            loop.after(periodUs - Math.floorMod(nowUs + life, periodUs), this::tick);
+            // A coordinator's other beats fall on round times too, and share this one's wake and packet.
+            loop.after(periodUs - Math.floorMod(nowUs + (coordinator ? 0 : life), periodUs), this::tick);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.rouse.coordinator.proto.Stretch;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
+import org.rouse.shard.clients.DecisionRun;
+import org.rouse.shard.clients.EncodedDecision;
 import org.rouse.shard.state.Hashes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +58,7 @@ public final class DecisionHistory {
     /** With their sizes, since each restart, gap and failed sync ends a file early. */
     private final TreeMap<Long, Long> files = new TreeMap<>();
     /** The blocks that the disk has yet to confirm. */
-    private final ArrayDeque<Decisions> writing = new ArrayDeque<>();
+    private final ArrayDeque<DecisionRun> writing = new ArrayDeque<>();
 
     /** The newest of those, which have yet to be given to the disk. */
     private final ArrayDeque<Packed> packing = new ArrayDeque<>();
@@ -63,7 +66,8 @@ public final class DecisionHistory {
     /** Of the files that have been read, so that a search for recent decisions need not read the old ones again. */
     private Map<Long, HistoryBlock> outlines = new ConcurrentHashMap<>();
 
-    private Decisions.Builder unwritten = Decisions.newBuilder();
+    private final List<EncodedDecision> unwritten = new ArrayList<>();
+    private long cursor;
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
     private long mostBytes;
@@ -102,7 +106,7 @@ public final class DecisionHistory {
 
     /** The number of the newest decision that it has been given. */
     long cursor() {
-        return unwritten.getCursor();
+        return cursor;
     }
 
     /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
@@ -126,16 +130,17 @@ public final class DecisionHistory {
         return !oldest.isEmpty();
     }
 
-    void add(Decisions decisions) {
-        if (decisions.getMissed() > 0) {
+    void add(DecisionRun decisions) {
+        if (decisions.missed() > 0) {
             endBlock();
             onGap.run();
         }
-        if (unwritten.getDecisionsCount() == 0 && decisions.getDecisionsCount() > 0) {
+        if (unwritten.isEmpty() && !decisions.decisions().isEmpty()) {
             timer = loop.after(WRITE_WITHIN_US, this::endBlock);
         }
-        unwritten.addAllDecisions(decisions.getDecisionsList()).setCursor(decisions.getCursor());
-        if (unwritten.getDecisionsCount() >= BLOCK_DECISIONS) {
+        unwritten.addAll(decisions.decisions());
+        cursor = decisions.cursor();
+        if (unwritten.size() >= BLOCK_DECISIONS) {
             endBlock();
         }
     }
@@ -150,12 +155,12 @@ public final class DecisionHistory {
 
     /** Deflating a block takes over a millisecond, so another thread does it unless that is far behind. */
     private void endBlock() {
-        if (unwritten.getDecisionsCount() == 0) {
+        if (unwritten.isEmpty()) {
             return;
         }
         timer.cancel();
-        Packed packed = new Packed(unwritten.build());
-        unwritten = Decisions.newBuilder().setCursor(packed.block.getCursor());
+        Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0));
+        unwritten.clear();
         writing.add(packed.block);
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {
@@ -172,12 +177,12 @@ public final class DecisionHistory {
     }
 
     private void append(Packed packed) {
-        Decisions block = packed.block;
+        DecisionRun block = packed.block;
         // A file has no gap in it, so that whatever fills one sorts between two files.
         if (fileBytes >= FILE_BYTES || packed.first() != lastAppended + 1) {
             startFile(packed.first());
         }
-        lastAppended = block.getCursor();
+        lastAppended = block.cursor();
         fileBytes += packed.bytes().length;
         long first = file;
         files.computeIfPresent(first, (same, bytes) -> bytes + packed.bytes().length);
@@ -190,7 +195,7 @@ public final class DecisionHistory {
                     if (failure != null) {
                         LOG.warn(
                                 "{} decisions are missing from this node's history: {}",
-                                block.getDecisionsCount(),
+                                block.decisions().size(),
                                 failure.toString());
                         fileBytes = FILE_BYTES;
                         salvage(first);
@@ -206,8 +211,8 @@ public final class DecisionHistory {
         if (before > cursor() + 1) {
             search.gapDownTo(cursor(), 0);
         }
-        search.through(unwritten.build());
-        writing.descendingIterator().forEachRemaining(search::through);
+        search.through(new DecisionRun(unwritten, cursor, 0).decode());
+        writing.descendingIterator().forEachRemaining(block -> search.through(block.decode()));
         List<Long> older = List.copyOf(files.headMap(before, false).descendingKeySet());
         Map<Long, HistoryBlock> known = outlines;
         background.execute(() -> {
@@ -250,7 +255,7 @@ public final class DecisionHistory {
         outlines = new ConcurrentHashMap<>();
         write();
         List.copyOf(files.keySet()).forEach(this::delete);
-        unwritten = Decisions.newBuilder();
+        cursor = 0;
         lastAppended = 0;
         fileBytes = FILE_BYTES;
     }
@@ -272,7 +277,7 @@ public final class DecisionHistory {
 
     /** Packs a block on another thread. */
     void pack(Decisions block, Consumer<Packed> then) {
-        Packed packed = new Packed(block);
+        Packed packed = new Packed(DecisionRun.of(block));
         background.execute(() -> {
             packed.bytes();
             loop.execute(() -> then.accept(packed));

@@ -7,20 +7,20 @@ import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.HistoryBlock;
-import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.Decisions;
+import org.rouse.shard.clients.DecisionRun;
+import org.rouse.shard.clients.EncodedDecision;
 
 /** A block of decisions, and its bytes in a file, which are worked out by whichever thread needs them first. */
 final class Packed {
-    final Decisions block;
+    final DecisionRun block;
     private byte @Nullable [] bytes;
 
-    Packed(Decisions block) {
+    Packed(DecisionRun block) {
         this.block = block;
     }
 
     long first() {
-        return block.getCursor() - block.getDecisionsCount() + 1;
+        return block.cursor() - block.decisions().size() + 1;
     }
 
     synchronized byte[] bytes() {
@@ -29,16 +29,16 @@ final class Packed {
     }
 
     private byte[] encode() {
-        LongSummaryStatistics times = block.getDecisionsList().stream()
-                .mapToLong(Decision::getProposedUs)
+        LongSummaryStatistics times = block.decisions().stream()
+                .mapToLong(EncodedDecision::proposedUs)
                 .summaryStatistics();
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try {
             HistoryBlock.newBuilder()
                     .setFormat(DecisionHistory.FORMAT)
-                    .setDecisions(Packing.deflate(block))
+                    .setDecisions(Packing.deflate(block.toByteArray()))
                     .setFirst(first())
-                    .setLast(block.getCursor())
+                    .setLast(block.cursor())
                     .setEarliestUs(times.getMin())
                     .setLatestUs(times.getMax())
                     .build()

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
+import org.rouse.shard.clients.DecisionRun;
 
 /**
  * A building's decisions, as far as any member has them. A decision has the same number on every member, so a page
@@ -44,7 +45,7 @@ public final class SharedHistory {
         return own.cursor();
     }
 
-    public void add(Decisions decisions) {
+    public void add(DecisionRun decisions) {
         own.add(decisions);
     }
 

@@ -67,8 +67,10 @@ final class LoopWatch {
 
     /** A timer may go before the queue, so a probe goes through that. One that has yet to get through counts already. */
     private void schedule() {
-        long dueUs = loop.nowUs() + SAMPLE_EVERY_US;
-        loop.after(SAMPLE_EVERY_US, () -> {
+        // On round times, so that one wake of an idle node serves all its watches.
+        long delayUs = SAMPLE_EVERY_US - Math.floorMod(loop.nowUs(), SAMPLE_EVERY_US);
+        long dueUs = loop.nowUs() + delayUs;
+        loop.after(delayUs, () -> {
             schedule();
             long nowUs = loop.nowUs();
             long queuedUs = Math.max(probeTookUs, probing ? nowUs - probedUs : 0);
@@ -91,10 +93,11 @@ final class LoopWatch {
             return;
         }
         Sample oldest = newestFirst.removeLast();
-        meanWaitUs = newestFirst.stream()
-                        .mapToLong(each -> Math.min(each.waitedUs, STARVED_US))
-                        .sum()
-                / SAMPLES;
+        long waitedUs = 0;
+        for (Sample each : newestFirst) {
+            waitedUs += Math.min(each.waitedUs, STARVED_US);
+        }
+        meanWaitUs = waitedUs / SAMPLES;
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
@@ -114,9 +117,11 @@ final class LoopWatch {
     }
 
     private long late(int samples, long byUs) {
-        return newestFirst.stream()
-                .limit(samples)
-                .filter(sample -> sample.waitedUs > byUs)
-                .count();
+        int seen = 0;
+        int late = 0;
+        for (Sample sample : newestFirst) {
+            late += seen++ < samples && sample.waitedUs > byUs ? 1 : 0;
+        }
+        return late;
     }
 }

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeHeartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHeartbeats.class);
     private static final long BEAT_US = 300_000;
+    /** Beats fall on the round times at which an idle node wakes anyway. */
+    private static final long ROUND_US = 50_000;
+
     private static final long DOWN_AFTER_US = 1_500_000;
     private static final long LISTEN_US = BEAT_US + 100_000;
     private static final long OUT_OF_TOUCH_US = 5_000_000;
@@ -281,7 +284,7 @@ public final class NodeHeartbeats {
         }
         tickedUs = loop.nowUs();
         beat();
-        loop.after(BEAT_US, this::tick);
+        loop.after(BEAT_US - Math.floorMod(loop.nowUs(), ROUND_US), this::tick);
     }
 
     private void beatAheadOfTime() {

@@ -20,6 +20,7 @@ import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
+import org.rouse.shard.clients.DecisionRun;
 import org.rouse.shard.state.Hashes;
 
 class HistoryTest {
@@ -57,13 +58,13 @@ class HistoryTest {
     void blocksThatArePassedOverUnreadAreNotCountedAsMissed() {
         DecisionHistory history = open(100);
         add(history, 1, 5_000);
-        history.add(Decisions.newBuilder()
+        history.add(DecisionRun.of(Decisions.newBuilder()
                 .addDecisions(Decision.newBuilder()
                         .setKey("Tür")
                         .setTxn(TxnId.newBuilder().setHome("b.1").setTerm(2).setCounter(3))
                         .setProposedUs(5_001))
                 .setCursor(5_001)
-                .build());
+                .build()));
         add(history, 5_002, 9_000);
 
         assertThat(recall(history, Recall.newBuilder().setName("Tür"))).containsExactly(5_001L);
@@ -209,10 +210,10 @@ class HistoryTest {
                     .setRule("rule-" + number % 100 + ":lab")
                     .setProposedUs(number)
                     .setDetail(Hashes.of("a" + number) + " " + Hashes.of("b" + number));
-            history.add(Decisions.newBuilder()
+            history.add(DecisionRun.of(Decisions.newBuilder()
                     .addDecisions(decision)
                     .setCursor(number)
-                    .build());
+                    .build()));
             clock.advance(100);
         }
     }

@@ -41,14 +41,15 @@ final class CellRest {
         return resting;
     }
 
+    /** A reading that sets nothing off is no work. */
     void note(GatewayItem item) {
-        if (item.hasSample() || item.hasOffer() || item.hasVote() || item.hasJoin()) {
+        if (item.hasOffer() || item.hasVote() || item.hasJoin()) {
             workedUs = tenure.steadyUs();
         }
     }
 
     void note(ShardItem item) {
-        if (!item.getProbe().getRoutine()) {
+        if (!item.getProbe().getRoutine() && !item.hasLogged()) {
             workedUs = tenure.steadyUs();
         }
     }

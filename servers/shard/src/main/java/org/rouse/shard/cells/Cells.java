@@ -147,7 +147,7 @@ public final class Cells {
         cells.values().forEach(CellSession::tick);
         // After the batches of this tick, which may begin a rest.
         tenure.agenda().soon(() -> tenure.agenda().atEnd(this::watchResting));
-        if (!witnesses.devices().isEmpty()) {
+        if (!witnesses.isEmpty()) {
             cells.forEach((name, cell) -> {
                 Witnesses.Server server = cell.server();
                 if (server != null) {

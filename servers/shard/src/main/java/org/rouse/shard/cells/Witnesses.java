@@ -49,6 +49,10 @@ final class Witnesses {
         }
     }
 
+    boolean isEmpty() {
+        return byDevice.isEmpty();
+    }
+
     boolean has(String device) {
         return byDevice.containsKey(device);
     }

@@ -107,8 +107,10 @@ public final class Explainer {
             return null;
         }
         List<String> running = home.waiting((id, cause) -> Protos.text(id).equals(name));
-        List<Decision> decided =
-                recent.newest(decision -> Protos.text(decision.getTxn()).equals(name), 1);
+        List<Decision> decided = recent.newest(
+                kept -> kept.mayHaveId(name),
+                decision -> Protos.text(decision.getTxn()).equals(name),
+                1);
         if (running.isEmpty() && decided.isEmpty()) {
             return null;
         }
@@ -194,7 +196,10 @@ public final class Explainer {
             explanation.addFacts("It matches, and has yet to fire.");
         }
         explanation.addAllFacts(home.waiting((txn, cause) -> cause.getRule().equals(rule.name())));
-        recent.newest(decision -> decision.getRule().equals(rule.name()), DECISIONS_SHOWN)
+        recent.newest(
+                        kept -> kept.mayBeOfRule(rule.name()),
+                        decision -> decision.getRule().equals(rule.name()),
+                        DECISIONS_SHOWN)
                 .forEach(decision -> explanation.addFacts(outcome(decision)));
         List<Line> lines = rule.lines();
         for (int index = 0; index < lines.size(); index++) {
@@ -212,7 +217,10 @@ public final class Explainer {
         InterlockStatus status = new InterlockStatus(tenure);
         Explanation.Builder explanation =
                 Explanation.newBuilder().setKind("interlock").addAllFacts(status.story(interlock));
-        recent.newest(decision -> InterlockJudge.wasRefusedBy(interlock.name(), decision), DECISIONS_SHOWN)
+        recent.newest(
+                        kept -> !kept.isCommit(),
+                        decision -> InterlockJudge.wasRefusedBy(interlock.name(), decision),
+                        DECISIONS_SHOWN)
                 .forEach(decision -> explanation.addFacts(outcome(decision)));
         for (Interlock.Term term : interlock.terms()) {
             term.devices()

@@ -26,7 +26,7 @@ public final class RecentDecisions {
     private static final long WAIT_US = 1_000_000;
 
     private final Loop loop;
-    private final ArrayDeque<Decision> recent = new ArrayDeque<>();
+    private final ArrayDeque<EncodedDecision> recent = new ArrayDeque<>();
     private final Set<Runnable> watchers = new LinkedHashSet<>();
     private long cursor;
     private long keptBytes;
@@ -40,24 +40,26 @@ public final class RecentDecisions {
 
     public synchronized void add(Decision decision) {
         cursor++;
-        recent.add(decision);
+        recent.add(new EncodedDecision(decision));
         keptBytes += decision.getSerializedSize();
     }
 
     /** Called before an entry, so that all of the last one's decisions could be read. */
     public synchronized void trim(String building, Allowance allowance) {
         while (recent.size() > KEPT || !allowance.permits(building, keptBytes)) {
-            keptBytes -= recent.remove().getSerializedSize();
+            keptBytes -= recent.remove().sizeBytes();
         }
         allowance.use(building, keptBytes);
     }
 
-    /** Newest first. Any thread may ask. */
-    synchronized List<Decision> newest(Predicate<Decision> wanted, int most) {
+    /** Newest first. Only the {@code candidates} are decoded. Any thread may ask. */
+    synchronized List<Decision> newest(Predicate<EncodedDecision> candidates, Predicate<Decision> wanted, int most) {
         List<Decision> found = new ArrayList<>();
-        for (Iterator<Decision> newest = recent.descendingIterator(); newest.hasNext() && found.size() < most; ) {
-            Decision decision = newest.next();
-            if (wanted.test(decision)) {
+        for (Iterator<EncodedDecision> newest = recent.descendingIterator();
+                newest.hasNext() && found.size() < most; ) {
+            EncodedDecision next = newest.next();
+            Decision decision = candidates.test(next) ? next.decode() : null;
+            if (decision != null && wanted.test(decision)) {
                 found.add(decision);
             }
         }
@@ -129,7 +131,7 @@ public final class RecentDecisions {
     }
 
     private Decisions.Builder pageAfter(long from, int pageBytes) {
-        return firstPage(decisionsAfter(from), pageBytes);
+        return firstPage(decisionsAfter(from).decode(), pageBytes);
     }
 
     private static int pageBytes(int mostBytes) {
@@ -151,16 +153,13 @@ public final class RecentDecisions {
         return page.setCursor(all.getCursor() - (all.getDecisionsCount() - page.getDecisionsCount()));
     }
 
-    public Decisions decisionsAfter(long from) {
+    public DecisionRun decisionsAfter(long from) {
         long wanted = Math.max(0, cursor - from);
-        ArrayDeque<Decision> found = new ArrayDeque<>();
-        for (Iterator<Decision> newest = recent.descendingIterator(); newest.hasNext() && found.size() < wanted; ) {
-            found.addFirst(newest.next());
+        EncodedDecision[] found = new EncodedDecision[(int) Math.min(wanted, recent.size())];
+        Iterator<EncodedDecision> newest = recent.descendingIterator();
+        for (int index = found.length - 1; index >= 0; index--) {
+            found[index] = newest.next();
         }
-        return Decisions.newBuilder()
-                .addAllDecisions(found)
-                .setCursor(Math.max(from, cursor))
-                .setMissed(wanted - found.size())
-                .build();
+        return new DecisionRun(List.of(found), Math.max(from, cursor), wanted - found.length);
     }
 }

@@ -15,6 +15,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.Lists;
 
 /** Logs the failures of rules that no transaction tells of, and the alarms that go with them. */
 public final class FailureLog {
@@ -37,8 +38,7 @@ public final class FailureLog {
 
     /** Whether a match that it misses raises an alarm. */
     boolean callsAPerson(Rule rule) {
-        return rule.priority() == Priority.SAFETY
-                || rule.lines().stream().anyMatch(line -> Names.ALARMS.equals(line.bag()));
+        return rule.priority() == Priority.SAFETY || Lists.any(rule.lines(), line -> Names.ALARMS.equals(line.bag()));
     }
 
     /** @param needsRecord false if an attempt for the match is on record */

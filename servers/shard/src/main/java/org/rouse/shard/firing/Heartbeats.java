@@ -141,7 +141,7 @@ final class Heartbeats {
         long loggedUs = tenure.state().device(device.getName()).quietSinceUs();
         if (loggedUs == 0 || sinceUs - loggedUs > device.getHeartbeatMs() * 1000L / 4) {
             tenure.log()
-                    .recordLazily(Fact.newBuilder()
+                    .recordSometime(Fact.newBuilder()
                             .setQuiet(Quiet.newBuilder()
                                     .setDevice(device.getName())
                                     .setSinceSteadyUs(sinceUs)));

@@ -1,12 +1,13 @@
 package org.rouse.shard.firing;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
-import org.rouse.tuples.Pattern;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Tuple;
 
 /**
@@ -42,9 +43,10 @@ final class LoopSense {
                 }
             }
         }
-        return noticed && fedAfter.size() == takingLines
-                ? OptionalInt.of(fedAfter.values().stream().reduce(cascade, Math::min))
-                : OptionalInt.empty();
+        if (!noticed || fedAfter.size() != takingLines) {
+            return OptionalInt.empty();
+        }
+        return OptionalInt.of(takingLines == 0 ? cascade : Math.min(cascade, Collections.min(fedAfter.values())));
     }
 
     void committed() {
@@ -52,15 +54,21 @@ final class LoopSense {
     }
 
     private boolean notices(Line.Seek seek, Change change) {
-        Pattern pattern =
-                new Pattern(seek.fields().stream().map(Line.Field::condition).toList());
-        boolean gains = change.put.stream().anyMatch(pattern::fits);
-        boolean loses = change.taken.stream().anyMatch(pattern::fits);
+        boolean gains = Lists.any(change.put, tuple -> fits(seek, tuple));
+        boolean loses = Lists.any(change.taken, tuple -> fits(seek, tuple));
         return switch (seek.verb()) {
             case GET -> gains;
             case NONE -> loses && (!gains || !seek.variables().isEmpty());
             default -> gains && (!loses || tellsTuplesApart(seek));
         };
+    }
+
+    private static boolean fits(Line.Seek seek, Tuple tuple) {
+        boolean fits = seek.fields().size() == tuple.size();
+        for (int position = 0; fits && position < tuple.size(); position++) {
+            fits = seek.fields().get(position).condition().accepts(tuple.get(position));
+        }
+        return fits;
     }
 
     /** Unless one of its variables occurs again, in it or in another line, one tuple that fits is as good to it as another. */

@@ -12,6 +12,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.Lists;
 
 /**
  * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
@@ -229,7 +230,7 @@ final class MatchHistory {
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
         if (timeline.isOnOneBag
-                ? timeline.tracks.stream().anyMatch(track -> track.wasBlind() || track.hasAny(Track.Step::isSkipped))
+                ? Lists.any(timeline.tracks, track -> track.wasBlind() || track.hasAny(Track.Step::isSkipped))
                 : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {
@@ -272,7 +273,8 @@ final class MatchHistory {
         }
         Match head = timeline.matchAt(timeline.horizonUs());
         if (isVersion4) {
-            news.addAllCutsSteadyUs(timeline.cuts()).addAllFirstsSteadyUs(firsts);
+            timeline.cuts().forEach(news::addCutsSteadyUs);
+            firsts.forEach(news::addFirstsSteadyUs);
             if (head != null) {
                 news.setHeadBeganSteadyUs(timeline.beganUs(head));
             }

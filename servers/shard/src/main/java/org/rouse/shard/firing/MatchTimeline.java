@@ -303,8 +303,12 @@ final class MatchTimeline {
             return;
         }
         matches.removeIf(match -> match.endUs <= horizonUs);
-        cuts.headSet(horizonUs, true).clear();
-        ownTimesUs.headMap(horizonUs).clear();
+        while (!cuts.isEmpty() && cuts.first() <= horizonUs) {
+            cuts.pollFirst();
+        }
+        while (!ownTimesUs.isEmpty() && ownTimesUs.firstKey() < horizonUs) {
+            ownTimesUs.pollFirstEntry();
+        }
         Match head = matchAt(horizonUs);
         headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
         if (head != null) {

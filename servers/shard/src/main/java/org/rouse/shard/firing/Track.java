@@ -47,6 +47,7 @@ final class Track {
     private long lastChangedUs = EVER_US;
     private long loggedWatermarkUs = EVER_US;
     private int unlogged;
+    private long allGaps = -1;
     private int gaps;
     private int blindGaps;
     private @Nullable SkippedReadings lastSkipped;
@@ -267,6 +268,10 @@ final class Track {
 
     /** Whether the bag has just come back from a time in which nobody watched it. If so, that time has become a step. */
     boolean followGap(long untilUs) {
+        if (allGaps == watermarks.allGaps()) {
+            return false;
+        }
+        allGaps = watermarks.allGaps();
         int before = gaps;
         gaps = countGaps(true);
         if (gaps == before) {

@@ -13,6 +13,7 @@ import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.Lists;
 
 /**
  * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
@@ -133,7 +134,7 @@ final class Verdicts {
             return true;
         }
         Predicate<Track> isForgotten = forgottenBeside(track, fromUs + Math.max(dwellUs, timeline.blurUs(fromUs)));
-        if (timeline.tracks.stream().noneMatch(isForgotten)
+        if (!Lists.any(timeline.tracks, isForgotten)
                 || !timeline.truth.mayHold(fromUs, isForgotten)
                 || timeline.truth.holds(fromUs, isForgotten)) {
             return true;
@@ -164,7 +165,7 @@ final class Verdicts {
         return untilUs - fromUs >= dwellUs
                 && !isJudged(track, fromUs)
                 && track.mayHold(ended)
-                && timeline.tracks.stream().anyMatch(isForgotten)
+                && Lists.any(timeline.tracks, isForgotten)
                 && timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
                 && timeline.truth.mayHold(fromUs, isForgotten);
     }

@@ -40,6 +40,8 @@ public final class Watermarks {
 
     private final Set<Inquiries> waiting = new LinkedHashSet<>();
 
+    private long allGapsInPauses;
+
     private static final class Hearing {
         long untilUs = Track.EVER_US;
         long backlogUs = Track.EVER_US;
@@ -139,12 +141,18 @@ public final class Watermarks {
     /** A paused shard has heard that the device was blind since its last sample. Call it before that moves the watermark. */
     void gapInPause(String device) {
         hearing(device).beforeGapUs = of(device);
+        allGapsInPauses++;
         gapsInPauses.merge(device, 1, Integer::sum);
     }
 
     /** How many blind times of the bag this leader has heard of and not logged. */
     int gapsInPauses(String bag) {
         return gapsInPauses.getOrDefault(bag, 0);
+    }
+
+    /** Counts the gaps of all bags, logged or not. */
+    long allGaps() {
+        return allGapsInPauses + tenure.state().shelves().allGaps();
     }
 
     static boolean followsGap(Sample sample) {

@@ -59,11 +59,13 @@ public final class Deliveries {
                 Delivery.Builder delivery = decided.addDeliveriesBuilder()
                         .setTxn(txn)
                         .setBuilding(share.building)
-                        .setToken(share.token())
-                        .addAllSpreads(unheardSpreadsBefore(share))
-                        .setAfterTimed(share.progress.getAfterList().stream()
-                                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
-                                .anyMatch(Deliveries::involvesTimings));
+                        .setToken(share.token());
+                if (share.progress.getAfterCount() > 0) {
+                    delivery.addAllSpreads(unheardSpreadsBefore(share))
+                            .setAfterTimed(share.progress.getAfterList().stream()
+                                    .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+                                    .anyMatch(Deliveries::involvesTimings));
+                }
                 if (decided.hasSpread() && share.progress.getWatchedWritesCount() > 0) {
                     delivery.addSpreads(decided.getSpread());
                 }
@@ -135,6 +137,9 @@ public final class Deliveries {
     }
 
     void deliver(TxnId txn, Work.Owner owner) {
+        if (of(txn).isEmpty()) {
+            return;
+        }
         OptionalInt cascade = owner.cascade();
         boolean whole = owner.isCountWhole();
         long decidedUs = tenure.steadyUs();

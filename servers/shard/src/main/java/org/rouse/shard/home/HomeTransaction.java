@@ -21,6 +21,7 @@ import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Value;
 
 /**
@@ -469,7 +470,7 @@ public final class HomeTransaction {
             }
             if (bindsAsWritten) {
                 script = script.asWritten(tenure.building());
-            } else if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
+            } else if (Lists.any(script.bagsOutOfOrder(), home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
             boolean dry = !passedDryRound && home.meetings.needsDryRound(work, script);

@@ -327,14 +327,17 @@ final class Round {
     }
 
     private void gatherVotes() {
-        takes = shares.all().stream()
-                .flatMap(share -> share.takes.stream())
-                .map(take -> Ops.effect(take, tenure.plan()))
-                .toList();
+        List<Effect> taken = new ArrayList<>(1);
+        boolean hasDevices = false;
+        for (Share share : shares.all()) {
+            share.takes.forEach(take -> taken.add(Ops.effect(take, tenure.plan())));
+            hasDevices |= share.holds && share.progress.getHasDevices();
+        }
+        takes = taken;
         if (!onlyTriesItsChoices()) {
             requests.restOn(transaction.backtracking.refutations());
         }
-        transaction.voting(shares.all().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
+        transaction.voting(hasDevices);
         for (Share share : shares.all()) {
             if (share.holds && endsWithItsVotes(share)) {
                 requests.askTwo(share, -1, Advance.Goal.VOTE, nextStep++, Advance.Goal.PREPARE);

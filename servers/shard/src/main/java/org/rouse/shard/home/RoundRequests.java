@@ -151,9 +151,11 @@ final class RoundRequests {
                 .setFinding(probed.getFinding())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
-                .addAllStills(searching ? transaction.stills() : List.of())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+        if (searching) {
+            transaction.stills().forEach(request::addStills);
+        }
         HeldUp heldUp = transaction.heldUp();
         if (heldUp != null) {
             request.setHeldUp(heldUp);
@@ -180,14 +182,15 @@ final class RoundRequests {
             }
         }
         if (step >= 0) {
-            request.addAllBindings(values.toBindWith(goal))
-                    .setSkip(transaction.backtracking.skip(step))
+            // Adding a whole list makes a new one even if it is empty, as these mostly are.
+            values.toBindWith(goal).forEach(request::addBindings);
+            script.exact().forEach(request::addExact);
+            script.sent().forEach(request::addSent);
+            request.setSkip(transaction.backtracking.skip(step))
                     .setEndsAtAFault(!transaction.isOnTrial()
                             && !script.steps().get(step).when())
                     .setCommandsFollow(!script.otherBuildings().isEmpty()
-                            && !script.showsAllCommands(step, goal == Advance.Goal.REHEARSE))
-                    .addAllExact(script.exact())
-                    .addAllSent(script.sent());
+                            && !script.showsAllCommands(step, goal == Advance.Goal.REHEARSE));
             if (!share.isHome()) {
                 request.setLines(RuleText.print(lines(step))).addAllOrUnordered(SentLines.orUnordered(lines(step)));
             }

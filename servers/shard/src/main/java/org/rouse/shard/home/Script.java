@@ -23,6 +23,7 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.TiedLines;
+import org.rouse.shard.state.Lists;
 
 /**
  * A transaction's lines in the order they are bound, cut into steps that each lie in one shard.
@@ -291,7 +292,7 @@ record Script(
             Step other = steps.get(index);
             if (index != step
                     && other.building.equals(steps.get(step).building)
-                    && other.lines.stream().anyMatch(line -> line instanceof Line.Put put && counts.test(put))) {
+                    && Lists.any(other.lines, line -> line instanceof Line.Put put && counts.test(put))) {
                 return false;
             }
         }
@@ -369,6 +370,9 @@ record Script(
 
     /** Puts ops, which come grouped by bag, into the order of the lines. A release that has no line follows the op before it. */
     List<Op> inLineOrder(List<Op> ops) {
+        if (isInLineOrder(ops)) {
+            return ops;
+        }
         Map<String, ArrayDeque<Op>> byBag = new HashMap<>();
         ops.forEach(op ->
                 byBag.computeIfAbsent(op.getBag(), any -> new ArrayDeque<>(2)).add(op));
@@ -382,6 +386,20 @@ record Script(
             }
         }
         return ordered;
+    }
+
+    private boolean isInLineOrder(List<Op> ops) {
+        int next = 0;
+        for (Line line : far.written()) {
+            String bag = line.bag();
+            if (bag != null
+                    && (next == ops.size()
+                            || ops.get(next).getPreempts()
+                            || !bag.equals(ops.get(next++).getBag()))) {
+                return false;
+            }
+        }
+        return next == ops.size();
     }
 
     private static void cut(String home, List<Line> lines, boolean when, List<Step> steps) {

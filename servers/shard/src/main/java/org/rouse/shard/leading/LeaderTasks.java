@@ -100,7 +100,11 @@ public final class LeaderTasks {
     }
 
     public Loop.Timer after(long delayUs, Runnable event) {
-        return new CountedTimer(delayUs, event);
+        return new CountedTimer(delayUs, false, event);
+    }
+
+    Loop.Timer punctually(long delayUs, Runnable event) {
+        return new CountedTimer(delayUs, true, event);
     }
 
     /** Whether anything is being timed. */
@@ -111,12 +115,13 @@ public final class LeaderTasks {
     private final class CountedTimer implements Loop.Timer {
         private Loop.@Nullable Timer waiting;
 
-        CountedTimer(long delayUs, Runnable event) {
+        CountedTimer(long delayUs, boolean isPunctual, Runnable event) {
             timers++;
-            waiting = loop.after(delayUs, () -> {
+            Runnable due = () -> {
                 cancel();
                 run(event);
-            });
+            };
+            waiting = isPunctual ? loop.punctually(delayUs, due) : loop.after(delayUs, due);
         }
 
         @Override

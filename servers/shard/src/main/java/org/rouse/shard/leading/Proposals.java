@@ -106,6 +106,12 @@ public final class Proposals {
         add(fact.build());
     }
 
+    /** For a fact that only spares the next leader some work. All of a node's shards write theirs together, once a second. */
+    public void recordSometime(Fact.Builder fact) {
+        proposeWithin(LONGEST_SILENCE_US);
+        add(fact.build());
+    }
+
     /** Each entry costs every member messages and a sync, so a leader that is short of processor time makes fewer. */
     public void economise(boolean does) {
         leastPeriodUs = does ? ECONOMICAL_US : 0;
@@ -261,7 +267,7 @@ public final class Proposals {
                 tenure.loop().execute(() -> tenure.agenda().run(() -> propose(batch)));
             } else {
                 batch.timer = tenure.agenda()
-                        .after(periodUs - Math.floorMod(tenure.loop().wallUs(), periodUs), () -> propose(batch));
+                        .punctually(periodUs - Math.floorMod(tenure.loop().wallUs(), periodUs), () -> propose(batch));
             }
         }
     }

@@ -254,6 +254,9 @@ final class Ballots {
 
     /** Has each sensor whose drifted vote has grown too old pin its newest reading instead. */
     void reviewPins(Branch branch) {
+        if (branch.pins.isEmpty()) {
+            return;
+        }
         for (Effect.Read read : List.copyOf(branch.pins.values())) {
             BagClaim claim = branch.claims.get(read.bag());
             NumberedPart part = claim == null ? null : claim.part;

@@ -101,7 +101,11 @@ final class Binder {
             return new Stopped(nok(branch, bagNear(branch, fault.line()), fault.cause()));
         }
         Matcher.Solution solution = (Matcher.Solution) result;
-        if (solution.effects().stream().mapToLong(Binder::chars).sum() > Limits.TUPLE_CHARS) {
+        long chars = 0;
+        for (Effect effect : solution.effects()) {
+            chars += chars(effect);
+        }
+        if (chars > Limits.TUPLE_CHARS) {
             String detail = "its tuples have more than " + Limits.TUPLE_CHARS + " characters; split the transaction";
             return new Stopped(nok(branch, bagNear(branch, branch.unbound.size() - 1), detail));
         }
@@ -382,6 +386,9 @@ final class Binder {
 
     /** A field whose variable is used by another line has to keep its very value, not merely go on fitting. A sensor's value that only goes to actuators is pinned by its vote instead. */
     private List<Effect> narrowed(Branch branch, List<Effect> effects) {
+        if (branch.request.getExactCount() + branch.request.getSentCount() == 0) {
+            return effects;
+        }
         Set<String> exact = new HashSet<>(branch.request.getExactList());
         List<Effect> narrowed = new ArrayList<>(effects);
         int index = 0;

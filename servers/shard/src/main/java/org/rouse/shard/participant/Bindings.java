@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,14 @@ public final class Bindings {
     }
 
     public static List<Binding> write(Map<String, Value> values) {
+        if (values.isEmpty()) {
+            return List.of();
+        }
         List<Binding> bindings = new ArrayList<>(values.size());
         values.forEach((variable, value) -> bindings.add(Binding.newBuilder()
                 .setVariable(variable)
                 .setValue(Protos.data(value))
                 .build()));
-        return bindings;
+        return Collections.unmodifiableList(bindings);
     }
 }

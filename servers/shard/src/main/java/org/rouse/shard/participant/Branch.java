@@ -164,9 +164,9 @@ final class Branch {
 
     Progress.Builder done(Tenure tenure) {
         Progress.Builder done = progress(Progress.Status.DONE)
-                .addAllBindings(Bindings.write(bindings))
                 .setTookUs(tenure.steadyUs() - requestedUs)
                 .setVoteAgeUs(voteAgeUs(tenure));
+        Bindings.write(bindings).forEach(done::addBindings);
         noteFirstExpiry(done, tenure.state(), tenure.steadyUs());
         if (!pins.isEmpty()) {
             Map<String, Value> values = new LinkedHashMap<>();
@@ -274,9 +274,11 @@ final class Branch {
     /** Tells the home which of the events that it reads or takes will expire first, and when. */
     private void noteFirstExpiry(Progress.Builder done, ShardState state, long nowUs) {
         for (BagClaim claim : claims.values()) {
-            Map<Long, Long> expiries =
-                    claim.device == null ? Map.of() : state.device(claim.bag).expiries();
-            for (Effect effect : expiries.isEmpty() ? List.<Effect>of() : claim.effects) {
+            if (claim.device == null || !state.device(claim.bag).hasExpiries()) {
+                continue;
+            }
+            Map<Long, Long> expiries = state.device(claim.bag).expiries();
+            for (Effect effect : claim.effects) {
                 Long atUs = effect instanceof Effect.Absent
                         ? null
                         : expiries.get(DeviceLines.entry(effect).id());
@@ -345,8 +347,16 @@ final class Branch {
         return bags;
     }
 
-    Stream<Effect> takes() {
-        return claims.values().stream().flatMap(claim -> claim.effects.stream()).filter(Effect.Take.class::isInstance);
+    List<Effect> takes() {
+        List<Effect> takes = new ArrayList<>(1);
+        for (BagClaim claim : claims.values()) {
+            for (Effect effect : claim.effects) {
+                if (effect instanceof Effect.Take) {
+                    takes.add(effect);
+                }
+            }
+        }
+        return takes;
     }
 
     /** For the decision, which vouches for each pattern. So a {@code none} whose own is too wide goes without. */

@@ -13,6 +13,7 @@ import org.rouse.shard.battery.Rations;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
+import org.rouse.shard.state.Lists;
 
 /**
  * Gets a branch the votes that it needs, and keeps those of sensors fresh.
@@ -193,7 +194,7 @@ final class Canvasser {
 
     private void send(BagClaim claim, NumberedPart part) {
         part.effort = DeviceOrders.effort(claim.branch);
-        part.pins = part.served.stream().anyMatch(BagClaim::pins) && !part.locksTheVeryReadings();
+        part.pins = Lists.any(part.served, BagClaim::pins) && !part.locksTheVeryReadings();
         part.asked(tenure.steadyUs());
         tenure.trace().called(claim.branch.txn, claim.bag, part.number);
         if (reach.joinsBy(claim.branch, part.device, claim.effects)) {

@@ -443,7 +443,7 @@ public final class Devices implements Cells.Listener {
         }
         // An event that arrives too late is a match for an instant, and so is recorded as missed.
         tenure.agenda().matchNow();
-        if (!state.expiries().isEmpty()) {
+        if (state.hasExpiries()) {
             expire(name, lostCount ? Long.MAX_VALUE : tenure.steadyUs());
         }
     }

@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -206,7 +207,8 @@ final class NumberedPart {
     }
 
     private static Pattern exactly(Entry reading) {
-        return new Pattern(
-                reading.tuple().fields().stream().map(Condition::equalTo).toList());
+        Condition[] conditions = new Condition[reading.tuple().size()];
+        Arrays.setAll(conditions, position -> Condition.equalTo(reading.tuple().get(position)));
+        return new Pattern(List.of(conditions));
     }
 }

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -38,7 +39,7 @@ final class OwedRoom {
     /** Whether these effects promise the device more than it has room for, or fill its slots with room that is owed. */
     boolean isOverdrawn(DeviceSpec device, List<Effect> effects) {
         String bag = device.getName();
-        if (tenure.state().staged().on(bag).isEmpty() && effects.stream().noneMatch(Effect.Later.class::isInstance)) {
+        if (tenure.state().staged().on(bag).isEmpty() && !Lists.any(effects, Effect.Later.class::isInstance)) {
             return false;
         }
         List<Effect> own =

@@ -27,6 +27,7 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
 import org.rouse.tuples.Entry;
@@ -328,11 +329,11 @@ public final class Participant {
                     }
                 }
             }
-            branch.waitsOnlyForVotes = branch.request.getLast()
-                    && branch.predecessors.stream().allMatch(earlier -> earlier.waitsOnlyForVotes);
+            branch.waitsOnlyForVotes = branch.request.getLast();
+            branch.predecessors.forEach(earlier -> branch.waitsOnlyForVotes &= earlier.waitsOnlyForVotes);
             canvasser.ask(branch, unasked);
             for (BagClaim claim : unasked) {
-                if (claims.parts(claim.bag).stream().anyMatch(part -> part.drifted)) {
+                if (Lists.any(claims.parts(claim.bag), part -> part.drifted)) {
                     tenure.agenda().soon(() -> ballots.makeWay(claim.bag));
                 }
             }

@@ -13,6 +13,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -36,6 +37,11 @@ final class PassedTuples {
     /** {@code effects} has one for each of the branch's unbound lines but an {@code if}. */
     Set<BagClaim> holders(Branch branch, List<Effect> effects) {
         Set<BagClaim> holders = new LinkedHashSet<>();
+        if (!Lists.any(
+                branch.unbound,
+                line -> line instanceof Line.Seek seek && !claims.on(seek.bag()).isEmpty())) {
+            return holders;
+        }
         Set<String> chosen = new HashSet<>();
         Iterator<Effect> each = effects.iterator();
         for (Line line : branch.unbound) {

@@ -127,6 +127,9 @@ final class Searches {
 
     /** Another shard's transaction ends unheard. */
     void tick() {
+        if (seekers.isEmpty()) {
+            return;
+        }
         seekers.entrySet().stream()
                 .filter(seeker -> tenure.steadyUs() - seeker.getValue().seenUs > FORGOTTEN_AFTER_US)
                 .map(Map.Entry::getKey)

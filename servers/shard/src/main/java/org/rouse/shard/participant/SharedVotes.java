@@ -94,7 +94,9 @@ final class SharedVotes {
         if (exactly) {
             return reader.effects.stream().map(NumberedPart::exact).toList();
         }
-        if (claims.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
+        List<NumberedPart> parts = claims.parts(reader.bag);
+        if (parts.size() <= MOST_PATTERNS
+                || parts.stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
             return List.copyOf(reader.effects);
         }
         return reader.effects.stream().map(this::pinned).distinct().toList();

@@ -18,6 +18,9 @@ public final class Allowance {
     }
 
     public void use(String building, long bytes) {
+        if (usedBytes.getOrDefault(building, -1L) == bytes) {
+            return;
+        }
         Long before = usedBytes.put(building, bytes);
         totalBytes.addAndGet(bytes - (before == null ? 0 : before));
     }

@@ -446,4 +446,8 @@ public final class DeviceState {
     public Map<Long, Long> expiries() {
         return Collections.unmodifiableMap(expiries);
     }
+
+    public boolean hasExpiries() {
+        return !expiries.isEmpty();
+    }
 }

@@ -66,6 +66,9 @@ public final class HeardBags {
     }
 
     void endFact() {
+        if (unfed.isEmpty()) {
+            return;
+        }
         for (String bag : unfed) {
             if (state.shelves.exported.contains(bag)) {
                 state.feedWhole(bag);

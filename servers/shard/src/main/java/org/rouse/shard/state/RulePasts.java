@@ -1,35 +1,63 @@
 package org.rouse.shard.state;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.proto.RulePast.Step;
 import org.rouse.shard.proto.StateImage;
 
 /** The recent past of each rule on several bags, so that one leader can hold a late reading against those that another had. */
 public final class RulePasts {
-    private final Map<Long, RulePast> byRule = new LinkedHashMap<>();
+    private static final Step[][] NO_STEPS = {};
+
+    private final Map<Long, Past> byRule = new LinkedHashMap<>();
+
+    /** Every firing extends a past, and only a new leader or a snapshot reads it. So it is put together as a message only then. */
+    private static final class Past {
+        final RulePast latest;
+        final Step[][] stepsByLine;
+
+        Past(RulePast news, Step[][] before) {
+            latest = news;
+            stepsByLine = new Step[news.getLinesCount()][];
+            for (int index = 0; index < stepsByLine.length; index++) {
+                stepsByLine[index] =
+                        extended(index < before.length ? before[index] : new Step[0], news.getLines(index));
+            }
+        }
+
+        private static Step[] extended(Step[] earlier, RulePast.Line news) {
+            int kept = Math.min(earlier.length, news.getKept());
+            Step[] steps = Arrays.copyOfRange(earlier, earlier.length - kept, earlier.length + news.getStepsCount());
+            for (int index = kept; index < steps.length; index++) {
+                steps[index] = news.getSteps(index - kept);
+            }
+            return steps;
+        }
+
+        RulePast.Builder whole() {
+            RulePast.Builder past = latest.toBuilder().clearLines();
+            for (int index = 0; index < stepsByLine.length; index++) {
+                past.addLines(latest.getLines(index).toBuilder()
+                        .clearKept()
+                        .clearSteps()
+                        .addAllSteps(Arrays.asList(stepsByLine[index])));
+            }
+            return past;
+        }
+    }
 
     /** It has no lines if nothing is known. */
     public RulePast of(long rule) {
-        return byRule.getOrDefault(rule, RulePast.getDefaultInstance());
+        Past past = byRule.get(rule);
+        return past == null ? RulePast.getDefaultInstance() : past.whole().build();
     }
 
     void extend(RulePast news) {
-        RulePast before = of(news.getRule());
-        RulePast.Builder past = news.toBuilder().clearLines();
-        for (int index = 0; index < news.getLinesCount(); index++) {
-            RulePast.Line line = news.getLines(index);
-            List<RulePast.Step> earlier =
-                    index < before.getLinesCount() ? before.getLines(index).getStepsList() : List.of();
-            past.addLines(line.toBuilder()
-                    .clearKept()
-                    .clearSteps()
-                    .addAllSteps(earlier.subList(Math.max(0, earlier.size() - line.getKept()), earlier.size()))
-                    .addAllSteps(line.getStepsList()));
-        }
-        byRule.put(news.getRule(), past.build());
+        byRule.compute(
+                news.getRule(), (rule, before) -> new Past(news, before == null ? NO_STEPS : before.stepsByLine));
     }
 
     void keepOnly(Collection<Long> rules) {
@@ -38,7 +66,8 @@ public final class RulePasts {
 
     /** The next leader still owes the verdicts that were waiting in them. */
     void noteOutage() {
-        byRule.replaceAll((rule, past) -> past.toBuilder().setBeforeOutage(true).build());
+        byRule.replaceAll(
+                (rule, past) -> new Past(past.whole().setBeforeOutage(true).build(), NO_STEPS));
     }
 
     /** The bags were replaced, so later readings cannot be set beside these. */
@@ -47,10 +76,10 @@ public final class RulePasts {
     }
 
     void writeTo(StateImage.Builder image) {
-        image.addAllPasts(byRule.values());
+        byRule.values().forEach(past -> image.addPasts(past.whole()));
     }
 
     void readFrom(StateImage image) {
-        image.getPastsList().forEach(past -> byRule.put(past.getRule(), past));
+        image.getPastsList().forEach(past -> byRule.put(past.getRule(), new Past(past, NO_STEPS)));
     }
 }

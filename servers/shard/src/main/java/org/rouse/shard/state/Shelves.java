@@ -32,15 +32,14 @@ public final class Shelves implements Bags {
 
     private static final long UNWEIGHED = -1;
 
-    private static final int FEW_BAGS = 12;
-
     final BagMap<IndexedBag> bags = new BagMap<>();
     private final FeedLog feed = new FeedLog();
 
     private long heapBytes = UNWEIGHED;
+    private long allGaps;
     private int mostIndexes = IndexedBag.MOST_INDEXES;
     Set<String> exported = Set.of();
-    private Set<String> changed = new LinkedHashSet<>();
+    private final ChangedBags changed = new ChangedBags();
     private final Map<String, Map<String, Integer>> gaps = new HashMap<>();
     /** Before version 3 a gap goes with the bag's next change. One of its own would move cursors that other shards have logged. */
     final Set<String> untoldGaps = new TreeSet<>();
@@ -88,6 +87,11 @@ public final class Shelves implements Bags {
             count += gap.getKey().equals(ALL_POINTS) || points.test(gap.getKey()) ? gap.getValue() : 0;
         }
         return count;
+    }
+
+    /** Of all bags together. While this stands still, so does each one's count. */
+    public long allGaps() {
+        return allGaps;
     }
 
     public boolean isIndexing() {
@@ -201,6 +205,7 @@ public final class Shelves implements Bags {
 
     /** The point has not been observed for a while, so its room may have changed and changed back. */
     void noteGap(String name, String point, int factVersion) {
+        allGaps++;
         gaps.computeIfAbsent(name, any -> new HashMap<>()).merge(point, 1, Integer::sum);
         changed.add(name);
         if (exported.contains(name) && factVersion >= 3) {
@@ -221,7 +226,7 @@ public final class Shelves implements Bags {
     }
 
     /** By this fact, so far. */
-    Set<String> changed() {
+    ChangedBags changed() {
         return changed;
     }
 
@@ -229,10 +234,6 @@ public final class Shelves implements Bags {
     void endFact(boolean isNews, Consumer<String> onChange) {
         feed.endFact(isNews);
         changed.forEach(onChange);
-        if (changed.size() > FEW_BAGS) {
-            // Clearing a set takes as long as its table is large, and that never shrinks.
-            changed = new LinkedHashSet<>();
-        }
         changed.clear();
     }
 

@@ -45,7 +45,7 @@ public final class StageTimings {
             return timing == null ? List.of() : List.of(timing);
         }
         List<Op> ops = decided.getDecision().getOpsList();
-        if (state.factVersion < 4 || ops.stream().noneMatch(StageTimings::isTimed)) {
+        if (state.factVersion < 4 || !Lists.any(ops, StageTimings::isTimed)) {
             return List.of();
         }
         List<Timing> timings = new ArrayList<>();

@@ -59,7 +59,8 @@ public final class StagedParts {
     }
 
     public List<StagedPart> on(String bag) {
-        return Collections.unmodifiableList(byBag.getOrDefault(bag, List.of()));
+        List<StagedPart> parts = byBag.get(bag);
+        return parts == null ? List.of() : Collections.unmodifiableList(parts);
     }
 
     public List<StagedPart> of(TxnId txn) {
@@ -74,6 +75,9 @@ public final class StagedParts {
 
     /** The commit's first stage that is not over in this shard, or {@link #NO_STAGE}. */
     public int firstUnfinished(TxnId txn) {
+        if (bagsByTxn.isEmpty()) {
+            return NO_STAGE;
+        }
         return of(txn).stream()
                 .mapToInt(part -> part.getStage().getNumber())
                 .min()
@@ -276,8 +280,10 @@ public final class StagedParts {
     }
 
     void endFact(Consumer<TxnId> onChange) {
-        changed.forEach(onChange);
-        changed.clear();
+        if (!changed.isEmpty()) {
+            changed.forEach(onChange);
+            changed.clear();
+        }
     }
 
     /** Whether the write's point, which the site still has, would no longer take it. */

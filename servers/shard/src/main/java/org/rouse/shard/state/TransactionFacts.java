@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -78,7 +76,7 @@ final class TransactionFacts {
                     timings,
                     ops,
                     () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
-            if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
+            if (Lists.any(ops, op -> op.getStage() > 0)) {
                 state.staged.promise(
                         txn, ops, decided.getUrgency(), decided.getDecision().getRule(), decided.getSteadyUs());
             }
@@ -210,12 +208,7 @@ final class TransactionFacts {
                 DeviceFacts.claim(state, op, steadyUs);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
-                DeviceFacts.pend(
-                        state,
-                        op.getBag(),
-                        pending(state, op, txn, urgency, steadyUs)
-                                .addAllEarlier(earlier)
-                                .build());
+                DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs, earlier));
             }
             if (supersedes) {
                 state.staged.written(op, txn, follows);
@@ -226,7 +219,8 @@ final class TransactionFacts {
         }
     }
 
-    private static PendingPart.Builder pending(ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs) {
+    private static PendingPart pending(
+            ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs, List<TupleData> earlier) {
         PendingPart.Builder part = PendingPart.newBuilder()
                 .setNumber(op.getNumber())
                 .setTxn(txn)
@@ -240,15 +234,16 @@ final class TransactionFacts {
         if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
             part.setValue(op.getEntry().getTuple().getFields(1));
         }
-        return part;
+        earlier.forEach(part::addEarlier);
+        return part.build();
     }
 
     /** The log, not the scheduler, has the last word on store bags. */
     private static @Nullable String firstBrokenStoreBag(ShardState state, List<Op> ops) {
         List<Effect> earlier = new ArrayList<>();
         ArrayDeque<Op> undecoded = new ArrayDeque<>(ops.size());
-        Map<String, Set<Long>> put = new HashMap<>();
-        Map<String, Set<Long>> taken = new HashMap<>();
+        record Stored(IndexedBag bag, long id) {}
+        Map<Stored, Verb> written = new HashMap<>(4);
         for (Op op : ops) {
             String name = op.getBag();
             IndexedBag bag = state.plan.stores().contains(name) ? state.shelves.bag(name) : null;
@@ -267,12 +262,13 @@ final class TransactionFacts {
                     return name;
                 }
             } else if (op.getVerb() == Verb.PUT) {
-                put.computeIfAbsent(name, any -> new HashSet<>()).add(id);
-            } else if ((bag.get(id) == null && !put.getOrDefault(name, Set.of()).contains(id))
-                    || taken.getOrDefault(name, Set.of()).contains(id)) {
-                return name;
-            } else if (op.getVerb() == Verb.GET) {
-                taken.computeIfAbsent(name, any -> new HashSet<>()).add(id);
+                written.putIfAbsent(new Stored(bag, id), Verb.PUT);
+            } else {
+                Stored tuple = new Stored(bag, id);
+                Verb last = op.getVerb() == Verb.GET ? written.put(tuple, Verb.GET) : written.get(tuple);
+                if (last == Verb.GET || (last == null && bag.get(id) == null)) {
+                    return name;
+                }
             }
             undecoded.add(op);
         }

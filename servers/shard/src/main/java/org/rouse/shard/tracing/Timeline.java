@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
+import org.rouse.shard.state.Lists;
 
 /** One transaction's dealings with this building's devices. A device has a part for each round that called it. Its home has a timeline even if all its devices are elsewhere. */
 public final class Timeline {
@@ -21,6 +22,9 @@ public final class Timeline {
     /** Only the home has it. */
     @Nullable
     Decision decision;
+
+    /** Only their own leaders hear those devices confirm. */
+    boolean callsOtherBuildings;
 
     int unfinished;
     long setOffUs;
@@ -151,12 +155,11 @@ public final class Timeline {
         return Math.max(1, parts.size());
     }
 
-    /** Only their own leaders hear those devices confirm. */
-    boolean callsOtherBuildings() {
-        return decision != null
-                && decision.getOpsList().stream()
-                        .anyMatch(op -> op.getNumber() > 0
-                                && !Names.building(op.getBag()).equals(txn.getHome()));
+    void decided(Decision made) {
+        decision = made;
+        callsOtherBuildings = Lists.any(
+                made.getOpsList(),
+                op -> op.getNumber() > 0 && !Names.building(op.getBag()).equals(txn.getHome()));
     }
 
     boolean isCommitted() {

@@ -138,7 +138,7 @@ public final class Trace {
             waits.aborted(loop.wallUs());
         }
         if (timeline != null) {
-            timeline.decision = decision;
+            timeline.decided(decision);
             timeline.setOffUs = decision.hasRule() ? setOffUs(decision, sinceWallUs) : sinceWallUs;
             String cause = payer(decision);
             for (Timeline.Part part : timeline.parts) {
@@ -244,7 +244,7 @@ public final class Trace {
         if (timeline.unfinished > 0 || !timeline.isCommitted()) {
             return;
         }
-        timeline.doneUs = timeline.parts.isEmpty() || timeline.callsOtherBuildings() ? 0 : loop.wallUs();
+        timeline.doneUs = timeline.parts.isEmpty() || timeline.callsOtherBuildings ? 0 : loop.wallUs();
         // A later stage is not a firing of its own.
         if (decision != null && !decision.hasFollows()) {
             waits.done(loop.wallUs(), Math.max(0, timeline.lastActUs() - timeline.setOffUs));

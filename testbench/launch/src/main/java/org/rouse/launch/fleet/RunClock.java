@@ -58,6 +58,11 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public Timer punctually(long delayUs, Runnable task) {
+        return loop.punctually(delayUs, task);
+    }
+
+    @Override
     public Timer after(long delayUs, Runnable task) {
         return loop.after(delayUs, task);
     }

@@ -1,0 +1,18 @@
+package org.rouse.shard.state;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** For the path of every firing, where setting a stream up costs several times what going through a short list does. */
+public final class Lists {
+    private Lists() {}
+
+    public static <T> boolean any(List<T> items, Predicate<? super T> test) {
+        for (int index = 0; index < items.size(); index++) {
+            if (test.test(items.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
