@@ -44,6 +44,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final long boot;
     private final GatewayLink link;
     private final Air air;
+    private final FrameRation ration;
     private final RadioPolicy policy;
 
     private final Set<Peer> peers = new TreeSet<>(Comparator.comparingInt(Peer::address));
@@ -82,6 +83,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.boot = random.nextLong() | 1;
         this.link = new GatewayLink(secret, boot >>> 1);
         this.air = new Air(loop, radio, link);
+        this.ration = new FrameRation(loop, air.strain());
         this.policy = policies.apply(air);
         heardUs = loop.nowUs();
         radio.listen(this);
@@ -237,6 +239,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         }
         if (peer == null) {
             strangers++;
+        } else if (peer.isServed() && !ration.allows(peer)) {
+            peer.path().passedOver();
         } else if (peer.isServed()) {
             link.open(frame, peer.guess(loop.nowUs())).ifPresent(received -> take(peer, received, hops));
             tellWhatIsLearnt(peer);

@@ -98,6 +98,11 @@ public final class PathEstimate {
         }
     }
 
+    /** A frame has arrived and was not opened, so the gap that it leaves is no loss. */
+    void passedOver() {
+        count += count < 0 ? 0 : 1;
+    }
+
     void heard(int newHops, long newCount) {
         setHops(newHops);
         usual.mostHops = Math.max(usual.mostHops, hops);

@@ -20,6 +20,9 @@ public final class Strain {
 
     private static final long LEAST_APART_US = 90_000;
     private static final double RISE = 0.7;
+    /** Long turns are few, so each counts for up to so many. */
+    private static final double STEEPEST = 4;
+
     private static final double FALL = 0.2;
 
     private final Loop loop;
@@ -36,6 +39,10 @@ public final class Strain {
     /** How long the last two turns both took, or zero if it keeps up. An answer may wait that long to be read. */
     public long lagUs() {
         return lagUs;
+    }
+
+    boolean isBehind() {
+        return lagUs >= BEHIND_US;
     }
 
     int level() {
@@ -62,8 +69,8 @@ public final class Strain {
         timing = false;
         turnUs = tookUs;
         lagUs = shorterUs >= LAGGING_US ? shorterUs : 0;
-        if (lagUs >= BEHIND_US) {
-            level = Math.min(level + RISE, Figures.MOST_STRAIN);
+        if (isBehind()) {
+            level = Math.min(level + RISE * Math.min(STEEPEST, (double) lagUs / BEHIND_US), Figures.MOST_STRAIN);
         } else if (tookUs < BEHIND_US) {
             level = Math.max(0, level - FALL);
         }

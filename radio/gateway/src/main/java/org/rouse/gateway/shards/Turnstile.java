@@ -53,6 +53,9 @@ final class Turnstile {
     private Set<Integer> mergeable = Set.of();
     private final RepeatFilter repeats = new RepeatFilter();
     private boolean needsCredits;
+    /** Whether the leader or this gateway is short of processor time. */
+    private boolean economises;
+
     private boolean takesSummaries;
     /** Whether the leader has been told that reports wait, and that some of them do not yield. */
     private boolean toldOfAny;
@@ -94,6 +97,7 @@ final class Turnstile {
 
     void hear(ShardBatch batch) {
         needsCredits = batch.hasCredits() || batch.getReportGapMs() > 0;
+        economises = needsCredits || batch.getBeatMs() > 0;
         takesSummaries = batch.getTakesSummaries();
         gapUs = batch.hasCredits() ? 0 : batch.getReportGapMs() * 1_000L;
         if (!waiting.isEmpty()) {
@@ -112,9 +116,9 @@ final class Turnstile {
         return needsCredits;
     }
 
-    /** Whether no transaction is likely to wait for the item, so that such a leader need not be sent a message for it alone. */
+    /** Whether no transaction is likely to wait for the item, and time is too short to send a message for it alone. */
     boolean isIncidental(GatewayItem item) {
-        return needsCredits
+        return economises
                 && switch (item.getKindCase()) {
                     case PATH, RADIO_VERSION, SPENDING -> true;
                     case OFFER ->
@@ -143,7 +147,7 @@ final class Turnstile {
     }
 
     void take(GatewayItem item) {
-        if (needsCredits && repeats.isRepeat(item, loop.nowUs())) {
+        if (economises && repeats.isRepeat(item, loop.nowUs())) {
             return;
         }
         WaitingReport report = waiting.isEmpty() ? null : waiting.get(item.getDevice());

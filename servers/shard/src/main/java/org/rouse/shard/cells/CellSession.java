@@ -492,7 +492,7 @@ final class CellSession {
                     .setReportGapMs(OLD_GATEWAYS_GAP_MS)
                     .setTakesSummaries(takesSummaries(tenure));
         }
-        if (intake.isLimited() && to.canRest) {
+        if ((intake.isLimited() || monitor.strain() > 0) && to.canRest) {
             batch.setBeatMs(rest.slowBeatMs());
         } else {
             rest.usualBeat();
