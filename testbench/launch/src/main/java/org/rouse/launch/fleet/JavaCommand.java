@@ -61,6 +61,7 @@ record JavaCommand(int cores, int devices) {
             command.addAll(GATEWAYS_COLLECTOR);
             command.addAll(LARGE_PAGES_IF_ANY);
             command.addAll(LESS_INLINING);
+            command.addAll(NO_GUESSING);
         } else {
             // Memory is touched at the start, in large pages, since a page fault is slow in a virtual machine.
             command.addAll(
