@@ -158,6 +158,25 @@ class DailyWorkTest {
     }
 
     @Test
+    void planRefusesARuleWhoseVotesNoProtocolCouldGatherInTime(@TempDir Path site) throws IOException {
+        copyTheDemosSite(site);
+        Files.writeString(site.resolve("rules/extra.rules"), """
+                rule wide
+                  deadline 50ms
+                when
+                  rd b02/c01/lab-2/co2 ("ppm", > 9000)
+                do
+                  rd all b02/c01/meters/* ("celsius", _)
+                end
+                """);
+
+        var refused = rouse("plan", site);
+
+        assertThat(refused.code()).isEqualTo(2);
+        assertThat(refused.err()).contains("the rule wide can never commit", "take at least");
+    }
+
+    @Test
     void planShowsWhatShorterHeartbeatsCost(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
         Path devices = site.resolve("devices.csv");

@@ -99,6 +99,7 @@ public final class PlanCommand implements Callable<Integer> {
                 holds.get());
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
+        plan.radio.requirePossible(difference.rules());
         return Exit.FINE;
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.cli.site;
 
+import org.rouse.site.SiteDifference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.cli.asking.AllDevices;
+import org.rouse.cli.terminal.Exit;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.messages.VotingTime;
@@ -24,7 +26,8 @@ import org.rouse.site.SiteDevice;
  * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
  * its cell is taken to be as far away as the middle one of those that are there now.
  */
-record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Worry> crowdedCells) {
+record RadioOutlook(
+        List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Worry> crowdedCells, List<Worry> impossibleRules) {
 
     /** Other rules than {@code safety} ones are looked at from this many devices on. */
     private static final int WIDE = 16;
@@ -43,6 +46,7 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
         }
     }
 
+    
     static RadioOutlook of(Site site, Status status, RouseClient client) {
         List<Rule> rules = site.rules().stream()
                 .filter(rule -> rule.priority() == Priority.SAFETY
@@ -51,6 +55,7 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
         Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(status, client);
         List<Worry> tooSlow = new ArrayList<>();
         List<Worry> tooWide = new ArrayList<>();
+        List<Worry> impossible = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, VotingTime> byCell = new TreeMap<>();
             for (SiteDevice device : site.devicesOf(rule)) {
@@ -65,6 +70,12 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
                     .filter(Objects::nonNull)
                     .forEach(why ->
                             (rule.priority() == Priority.SAFETY ? tooSlow : tooWide).add(new Worry(rule.name(), why)));
+            if (site.devicesOf(rule).size() >= WIDE) {
+                byCell.values().stream()
+                        .map(time -> time.whyImpossible(rule.deadline().toNanos() / 1000))
+                        .filter(Objects::nonNull)
+                        .forEach(why -> impossible.add(new Worry(rule.name(), why)));
+            }
         }
         return new RadioOutlook(
                 tooSlow,
@@ -74,8 +85,14 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
                         .filter(alarm -> alarm.kind().equals("crowded"))
                         .map(alarm -> new Worry(alarm.subject(), alarm.text()))
                         .distinct()
-                        .toList());
+                        .toList(),
+                impossible);
     }
+
+    /** Refuses a new or changed rule whose votes no protocol could gather in time. One whose paths have worsened blocks no other edit. */
+void requirePossible(SiteDifference.Changes edits) {
+String refusals = impossibleRules.stream().filter(rule -> edits.added().contains(rule.name) || edits.changed().contains(rule.name)).map(rule -> "the rule " + rule.name + " can never commit: " + rule.why).collect(Collectors.joining("\n"));
+if (!refusals.isEmpty()) { throw Exit.badInput(refusals); } }
 
     List<String> warnings() {
         return Stream.of(
