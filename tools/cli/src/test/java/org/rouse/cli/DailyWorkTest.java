@@ -162,11 +162,12 @@ class DailyWorkTest {
         copyTheDemosSite(site);
         Files.writeString(site.resolve("rules/extra.rules"), """
                 rule wide
-                  deadline 50ms
+                  deadline 10ms
                 when
                   rd b02/c01/lab-2/co2 ("ppm", > 9000)
                 do
-                  rd all b02/c01/meters/* ("celsius", _)
+                  rd all */*/*/co2 ("ppm", > 0)
+                  rd all */*/*/hood ("running", _)
                 end
                 """);
 

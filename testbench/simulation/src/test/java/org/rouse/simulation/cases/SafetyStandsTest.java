@@ -90,6 +90,19 @@ class SafetyStandsTest {
     }
 
     @Test
+    void aQueuedTupleThatIsSupersededIsNotRecordedAsMissedToo() {
+        Played played = kitchen(
+                        "rd a/hob ('v', > 0); get a/notes ('v', ?x)", "put a/fan ('v', 80); put a/gas ('v', ?x)", SHUT)
+                .request(3_000, "orders", MANUAL, lines("put a/notes ('v', 0); put a/notes ('v', 1)"))
+                .sample(5_000, "a/hob", 1, "")
+                .play(60);
+
+        assertThat(played.attempts("cook").stream().map(Played::story))
+                .containsSubsequence("committed", "superseded")
+                .doesNotContain("missed");
+    }
+
+    @Test
     void aQueuedEventIsSupersededThoughTheOneBeforeItAgreesWithTheSafetyCommand() {
         Played played = kitchen("get a/button ('v', ?x)", "put a/fan ('v', 80); put a/gas ('v', ?x)", SHUT)
                 .sample(5_000, "a/button", 0, "")

@@ -1,6 +1,5 @@
 package org.rouse.cli.site;
 
-import org.rouse.site.SiteDifference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
+import org.rouse.site.SiteDifference;
 
 /**
  * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
@@ -46,7 +46,6 @@ record RadioOutlook(
         }
     }
 
-    
     static RadioOutlook of(Site site, Status status, RouseClient client) {
         List<Rule> rules = site.rules().stream()
                 .filter(rule -> rule.priority() == Priority.SAFETY
@@ -90,9 +89,16 @@ record RadioOutlook(
     }
 
     /** Refuses a new or changed rule whose votes no protocol could gather in time. One whose paths have worsened blocks no other edit. */
-void requirePossible(SiteDifference.Changes edits) {
-String refusals = impossibleRules.stream().filter(rule -> edits.added().contains(rule.name) || edits.changed().contains(rule.name)).map(rule -> "the rule " + rule.name + " can never commit: " + rule.why).collect(Collectors.joining("\n"));
-if (!refusals.isEmpty()) { throw Exit.badInput(refusals); } }
+    void requirePossible(SiteDifference.Changes edits) {
+        String refusals = impossibleRules.stream()
+                .filter(rule ->
+                        edits.added().contains(rule.name) || edits.changed().contains(rule.name))
+                .map(rule -> "the rule " + rule.name + " can never commit: " + rule.why)
+                .collect(Collectors.joining("\n"));
+        if (!refusals.isEmpty()) {
+            throw Exit.badInput(refusals);
+        }
+    }
 
     List<String> warnings() {
         return Stream.of(
