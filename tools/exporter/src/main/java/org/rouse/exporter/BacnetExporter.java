@@ -93,7 +93,9 @@ public final class BacnetExporter {
     }
 
     private void look(Status status) throws IOException {
-        List<OpenAlarm> open = List.copyOf(alarms.read(status).values());
+        List<OpenAlarm> open = alarms.read(status).values().stream()
+                .filter(alarm -> alarm.shelved() == null)
+                .toList();
         if (status.siteVersion() != siteVersion) {
             loop.execute(server::siteIsOutdated);
             Map<ObjectId, ServedObject> served =
