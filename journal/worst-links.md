@@ -95,3 +95,41 @@ The gap between frames of a full channel, which a crowd must not have, hid that 
 | and frames that go early by the queue | 5,260 | 429 | 15,458 |
 
 The wrong guess was that the slots were the cost. Half of it was devices that had voted, listening while the gateway waited for another's slot.
+
+## A second pass
+
+These trials have 7 cells and one coordinator. Far links' unserved swing by half between equal runs, since they come in pairs and from one or two cells.
+
+**The peak's median.** A near reporter sent one copy, and repeated it after 15 ms if no call had come. The channel is idle while its room is called, so a second copy at once is nearly free, if the repeat then waits longer.
+A search by small steps could not find that: the chance that decides the copies had to fall to an eighth.
+
+| peak, 12 sites, each by itself | p50 / p99, ms | µC |
+|---|---|---|
+| before | 63.0 / 233 | 980 |
+| two copies of a near report | 60.8 / 231 | 997 |
+| that, and a later repeat | 60.5 / 235 | 980 |
+| a shorter margin for near votes | 62.4 / 233 | 972 |
+| fewer spare copies to near rooms, not kept | 62.6 / 235 | 996 |
+| near rooms yield less to late ones, not kept | 62.6 / 234 | 987 |
+
+On `csma` the report's copies took 92 / 512 to 89 / 486. Holding prepares back there while an answer is awaited gave 503 against 494, and was dropped.
+A beat of 0.5 ms for decisions gave 0.8 ms of the median. A busy node could not afford it, so it would have flattered the simulation, and was dropped too.
+
+**A wide `safety` commit.** It went in full, and each copy that a damper heard drew an acknowledgement. Lost ones drew polls, whose calls drew votes that had to be released.
+
+| far, 8 sites, 14,852 firings | unserved | the alarm takes, mean (worst), s |
+|---|---|---|
+| before | 65 | 1.46 (1.9) |
+| more copies of a vote that is repeated, which the rows below have too | 70 | 1.57 (2.1) |
+| bare commits that are acknowledged soon, once; in the history as "Try bare commits that are acknowledged soon" | 35 to 60 | 1.39 to 1.64 |
+| lazy acknowledgements and the usual copies | 22 | 2.08 (5.0) |
+| lazy ones, copies down to a miss of one in 100,000, and a poll if the device stops listening | 12 to 24 | 1.20 (1.3) |
+
+The last was kept. At the peak it took the alarm from 383 to 297 ms. Its price is that a damper which does miss every copy is found only by the lazy poll. That was seen once in about 150 far alarms, at 4.2 s.
+Two ways in which the gateway could then stop too early were closed by reading, and that run was not traced.
+
+**A busy cell counted as swamped.** A dozen heartbeat probes that were waiting for their windows counted towards its 24 devices, and the swamped values have no gap between frames. They no longer count.
+Two more changes came of that cell's trace. Briefs were retimed only in frames of five devices, which a busy cell never sends; twelve took the peak's p99 from 236 to 226. A voter waited ten times its own queue before it answered another call; six times gave 226 against 232, and four was as good there and better on far links.
+
+**What is left on far links** is mostly cells with 12 or more firings a second, nearly twice the mean. Their votes and reports alone take half of the channel, outcomes a third, and needless repeats the rest.
+Holding back firings of events there made it worse (88 unserved against 50), and so did frames further apart.
