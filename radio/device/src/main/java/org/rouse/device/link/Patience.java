@@ -50,7 +50,6 @@ final class Patience {
     /** Over so many hops, more copies would take the channel from everybody else. */
     private static final int DEEP_HOPS = 4;
 
-    private static final int VOTES_FOR_A_COPY = 3;
     private static final long QUIET_LOCKED_US = 1_500 * MS;
     private static final long QUIET_REPORTING_US = 3 * SECOND;
     private static final long HURRIES_EVERY_US = 20 * SECOND;
@@ -95,7 +94,6 @@ final class Patience {
 
     private long restsAfterUs;
     private int callsSinceVote;
-    private int repeatedVotes;
     private long spokeUs = Long.MIN_VALUE / 2;
     private long calledUs = Long.MIN_VALUE / 2;
 
@@ -226,10 +224,10 @@ final class Patience {
                 && !memory.hasOffer()
                 && restsAfterUs == 0
                 && (brief().asks() > 0 || nowUs - spokeUs < brief().listenMs() * MS)
-                && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() / 2) {
+                && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() * 4 / 3) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);
-            sayAll(copiesOfRepeatedVote());
+            sayAll(brief().voteCopies());
         }
         listenFromUs = nowUs;
         long leastUs = nowUs - oldestLockUs >= LATE_LOCK_US ? LATE_CALLED_US : 0;
@@ -238,20 +236,10 @@ final class Patience {
         return true;
     }
 
-    /** Counts a vote that the gateway has drawn again. Few are lost time after time, so more copies of those cost little. */
-    private int copiesOfRepeatedVote() {
-        return Math.max(brief().voteCopies(), copiesAfterLosses(++repeatedVotes / VOTES_FOR_A_COPY));
-    }
-
-    private int copiesAfterLosses(int more) {
-        return brief().hops() >= DEEP_HOPS ? 1 : Math.min(brief().hops(), 1 + more);
-    }
-
     /** After the turn's own work. */
     void tick() {
         long oldest = memory.lowestLockNumber();
         oldestLockUs = oldest == oldestLock ? oldestLockUs : board.uptimeUs();
-        repeatedVotes = oldest == oldestLock ? repeatedVotes : 0;
         oldestLock = oldest;
         if (!hasSamples() && !hasLocks()) {
             state = State.IDLE;
@@ -369,9 +357,11 @@ final class Patience {
         if (insists) {
             return Math.max(2, brief().reportCopies());
         }
-        if (state == State.REPORTING && memory.hasOffer() && brief().hops() < DEEP_HOPS) {
-            // Only a poor path loses report after report, and the match may not last.
-            return copiesAfterLosses(tries / 2);
+        if (state == State.REPORTING
+                && memory.hasOffer()
+                && brief().hops()
+                        < DEEP_HOPS) { // Only a poor path loses report after report, and the match may not last.
+            return Math.min(brief().hops(), Math.min((tries + 1) / 2, Brief.MOST_COPIES - 1));
         }
         return pressesForOutcome() ? brief().reportCopies() : 1;
     }
@@ -400,7 +390,8 @@ final class Patience {
             listenUntilUs = Math.max(listenUntilUs, ownListeningUntilUs);
             retryUs = nowUs + Math.max(listensUs, jittered(quietUs()));
         } else if (state == State.REPORTING || memory.locks().stream().anyMatch(Lock::withdrawn)) {
-            long waitUs = brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs();
+            long waitUs =
+                    brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs() * 5 / 4;
             retryUs = nowUs + (tries < 2 ? waitUs : jittered(waitUs + MS * tries * tries));
             listenUntilUs = retryUs + Board.WAKING_US;
         } else if (outbox.hasCopiesLeft()) {

@@ -83,7 +83,6 @@ final class Asking {
     private boolean ofCrowd;
     private boolean refreshes;
     private boolean overdue;
-    private boolean atLeisure;
     private long transaction;
 
     private Effort expected = Effort.getDefaultInstance();
@@ -137,11 +136,6 @@ final class Asking {
         return overdue && !ofCrowd && rank != Rank.SPARE;
     }
 
-    /** Whether all that is wanted is a routine probe, which waits for its window. */
-    boolean awaitsWindowAtLeisure() {
-        return atLeisure;
-    }
-
     boolean wantsVote() {
         return partsAsked > 0;
     }
@@ -189,7 +183,6 @@ final class Asking {
         if (booksChanged || rank != Rank.NONE || contact.telling.pollsUs() <= nowUs) {
             booksChanged = false;
             survey(nowUs);
-            atLeisure = partsAsked == 0 && rank == Rank.SPARE && peer.canWaitForWindow(nowUs);
         }
         if (rank == Rank.NONE) {
             begun = false;

@@ -38,8 +38,6 @@ final class Briefer {
     /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
     private static final int WIDE_LISTEN_MS = 600;
 
-    private static final int FAR_WIDE_LISTEN_MS = 2_500;
-    private static final double FAR_MEAN_HOPS = 2.5;
     private static final int CROWD_CALLED_MS = 2_500;
 
     /** A crowd's calls go on for about this long after the first of them has its commit. */
@@ -204,10 +202,7 @@ final class Briefer {
         int turn = reserved ? groups.turn() % (int) Math.ceil((double) timing.callUs() / turnUs) : groups.turn();
         double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
                 + timing.slowerCallUs() * (2.0 + hops) / 1_000;
-        // A near reporter's second copy passes while its room is being called. One that waits for a frame would only
-        // delay that.
-        int mostReportCopies = called && !wastes ? Brief.MOST_COPIES : hops;
-        int listensMs = wide && !inCrowd && peer.has(PointSpec.Role.ACTUATOR) ? wideListenMs() : (int) listenMs;
+        int listensMs = wide && !inCrowd && peer.has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !peer.has(PointSpec.Role.EVENT)),
@@ -216,7 +211,7 @@ final class Briefer {
                         ? peer.hasCurrentFirmware() && timing.contention() == 0
                         : knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
-                        ? Math.min(reserved ? 2 : mostReportCopies, copies(knobs, Knob.REPORT_MISS))
+                        ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))
                         : 1,
                 inCrowd || reserved ? 1 : copies(knobs, Knob.VOTE_MISS),
                 wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(Knob.ASKS))),
@@ -236,10 +231,6 @@ final class Briefer {
                 peer.isUrgent() && (peer.has(PointSpec.Role.SENSOR) || peer.has(PointSpec.Role.EVENT)));
     }
 
-    private int wideListenMs() {
-        return channel.timing().meanHops() > FAR_MEAN_HOPS ? FAR_WIDE_LISTEN_MS : WIDE_LISTEN_MS;
-    }
-
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
     private int latestAckMs() {
         if (channel.timing().isFragile()) {
@@ -250,10 +241,7 @@ final class Briefer {
             // Where frames can collide, one that need not have gone alone loses others.
             return LAZY_ACK_MS;
         }
-        double delivery = peer.path().delivery();
-        // A call draws no vote from a source of events, so its poll must get through too. One call does for two or
-        // three of those.
-        double answered = delivery * delivery * (peer.has(PointSpec.Role.EVENT) ? (1 + delivery) / 2 : 1);
+        double answered = peer.path().delivery() * peer.path().delivery();
         double polls = LOG_OF_ALL_POLLS_LOST / StrictMath.log1p(-Math.min(answered, 0.99));
         return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
     }

@@ -42,7 +42,6 @@ final class Channel {
     private int usualStep;
     private double use;
     private double pressure;
-    private double farness;
     private boolean inBursts;
     private boolean backlogged;
     private boolean crowdIsAsked;
@@ -67,7 +66,7 @@ final class Channel {
         double most = timing().contention() > 0 ? Tuning.CROWDED_LOAD : Double.MAX_VALUE;
         use = air.use();
         double load = Math.min(use, most);
-        farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS)
+        double farness = (timing().contention() > 0 || timing().meanHops() > DEEP_HOPS)
                 ? 0
                 : Math.max(0, Math.min(1, timing().meanHops() - 2));
 
@@ -92,8 +91,7 @@ final class Channel {
     }
 
     boolean isSwamped() {
-        // Far votes take long, so a far cell that keeps up has twice as many to ask.
-        return backlogged || devicesAsked >= Contact.WIDE * (crowdIsAsked ? 1 : 1 + farness);
+        return backlogged || devicesAsked >= Contact.WIDE;
     }
 
     boolean isInBursts() {
@@ -144,13 +142,11 @@ final class Channel {
     }
 
     void setAsked(List<Contact> asked) {
-        devicesAsked = 0;
+        devicesAsked = asked.size();
         crowdIsAsked = false;
         votesAwaitedUs = 0;
         farVotesAwaited = false;
         for (Contact contact : asked) {
-            // Dozens of routine probes may be waiting for their windows.
-            devicesAsked += contact.asking.awaitsWindowAtLeisure() ? 0 : 1;
             crowdIsAsked |= contact.asking.isOfCrowd();
             if (contact.asking.wantsVote()) {
                 votesAwaitedUs += contact.answerUs() / contact.delivery();

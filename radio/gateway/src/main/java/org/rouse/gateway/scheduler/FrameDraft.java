@@ -18,10 +18,7 @@ final class FrameDraft {
     /** A brief takes the room of seven outcomes, so few go in a frame, and one that only retimes goes in a small one. */
     private static final int MOST_BRIEFS = 2;
 
-    private static final int SMALL_FRAME_DEVICES = 12;
-
-    /** Over so many hops a brief makes each try half as long again, so it waits for the outcome of a {@code safety} part. */
-    private static final int DEEP_HOPS = 4;
+    private static final int SMALL_FRAME_DEVICES = 5;
 
     /** The most that a turn's four bits can say. */
     private static final long LATEST_TURN_US = 15L * Downlink.Turn.STEP_US;
@@ -212,10 +209,7 @@ final class FrameDraft {
     /** The floor goes with the first, since a device honours short outcomes only once it has heard a whole number. */
     private void brief(Contact contact, double chance) {
         Peer peer = contact.peer;
-        boolean delaysSafety = contact.hops() >= DEEP_HOPS
-                && contact.asking.wantsVote()
-                && contact.asking.rank() == Asking.Rank.SAFETY;
-        if (delaysSafety || briefs == MOST_BRIEFS || contact.asking.isOfCrowd() || contact.telling.isOfCrowd()) {
+        if (briefs == MOST_BRIEFS || contact.asking.isOfCrowd() || contact.telling.isOfCrowd()) {
             return;
         }
         contact.briefer

@@ -68,8 +68,6 @@ public enum Knob {
     LOGGED_MISS,
     /** Where copies stop riding on frames that go anyway. */
     RIDE_MISS,
-    /** The same for copies that move nothing. A sensor that misses them all cannot offer its next reading. */
-    READER_RIDE_MISS,
     /** The least time between two frames with nothing for {@code safety}, so that more share each. */
     FRAME_GAP_MS
 }

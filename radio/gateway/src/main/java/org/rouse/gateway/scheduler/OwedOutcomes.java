@@ -29,10 +29,6 @@ final class OwedOutcomes {
         boolean blind = true;
         boolean inFull;
         boolean prompt;
-
-        /** It is of a wide transaction, and goes in enough copies to need no prompt acknowledgement. */
-        boolean wide;
-
         long firstUs = NEVER;
         long pollUs = NEVER;
 
@@ -61,10 +57,6 @@ final class OwedOutcomes {
     boolean unwanted;
     boolean inCrowd;
     boolean movesCrowd;
-
-    /** One is the commit of a wide transaction, and its acknowledgement will come too late to show a miss. */
-    boolean movesWide;
-
     long movesSinceUs;
 
     /** When an acknowledgement is overdue. */
@@ -99,7 +91,6 @@ final class OwedOutcomes {
             if (part.isOutcome() && !has(part)) {
                 Told told = new Told();
                 part.setNotes(told);
-                told.wide = isToldBlindly(part);
                 if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
                     // They have no group, and blind calls by name would take far longer than their acknowledgements.
                     told.blind = false;
@@ -113,16 +104,6 @@ final class OwedOutcomes {
         }
 
         return most;
-    }
-
-    /** The device has stopped listening before it had all its copies, so only its acknowledgement can show that it has heard. */
-    void pollPromptly() {
-        for (Part part : peer.parts()) {
-            if (part.notes() instanceof Told told) {
-                told.prompt |= told.wide && told.blind;
-            }
-        }
-        changed();
     }
 
     boolean haveAllGoneOut() {
@@ -162,9 +143,7 @@ final class OwedOutcomes {
     /** A short outcome can say "logged" too. */
     Packed pack(OutgoingFrame frame, Part part, boolean polls, boolean mayBeAsleep, boolean logs, long nowUs) {
         Told told = requireNonNull(told(part));
-        told.wide &= !mayBeAsleep;
-        stale |= movesWide;
-        told.prompt |= !movesCrowd && ((isAwaited(part) && !told.wide) || (mayBeAsleep && confirms(part)));
+        told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
         told.prompt |= part.moves() && isPressed();
         Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
         boolean isShort = ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, logs);
@@ -205,7 +184,6 @@ final class OwedOutcomes {
         unwanted = false;
         inCrowd = false;
         movesCrowd = false;
-        movesWide = false;
         pollsUs = NEVER;
         for (Part part : peer.parts()) {
             Told told = told(part);
@@ -215,7 +193,6 @@ final class OwedOutcomes {
                 moves |= part.moves();
                 forSafety |= part.moves() && part.isSafety() && !part.isOfCrowd();
                 unwanted |= part.isUnwantedReady();
-                movesWide |= told.wide && !told.prompt;
                 inCrowd |= part.isOfCrowd();
                 movesCrowd |= part.moves() && part.isOfCrowd() && contact.briefer.isInCrowd();
             } else if (told != null) {
@@ -267,18 +244,6 @@ final class OwedOutcomes {
     /** A sleeper asks only after seconds, so it confirms its outcome, unless the channel has no room for that. */
     private boolean confirms(Part part) {
         return peer.hearsCalls() && !part.isOfCrowd() && !contact.channel.isBacklogged();
-    }
-
-    /** More copies reach the last device of a wide transaction sooner than everybody's acknowledgements and the polls for those that are lost. */
-    private boolean isToldBlindly(Part part) {
-        return part.moves()
-                && Contact.isWide(part.effort())
-                && !part.isOfCrowd()
-                && !part.effort().getAwaited()
-                && peer.hearsCalls()
-                && !contact.channel.isInBursts()
-                && !contact.channel.timing().isFragile()
-                && !contact.channel.losesToCollisions();
     }
 
     private static boolean isAwaited(Part part) {

@@ -27,11 +27,6 @@ final class Telling {
     /** A crowd has so many members that each must be this unlikely to miss its commit. */
     private static final double CROWD_MISS = 0.000_005;
 
-    private static final double WIDE_MISS = 2 * CROWD_MISS;
-
-    /** Below this chance, the many further copies of a wide commit take their turn with other outcomes. */
-    private static final double WIDE_HASTE_MISS = 0.01;
-
     /** Where each copy has the channel to itself, it is cheaper to let the odd device ask. */
     private static final double RESERVED_MISS = 0.06;
 
@@ -40,6 +35,9 @@ final class Telling {
 
     /** An actuator that is this likely to lack its commit holds its firing up. */
     private static final double LIKELY_MISS = 0.1;
+
+    /** Where copies that move nothing stop riding. */
+    private static final double READER_RIDE_MISS = 0.04;
 
     /** A report of so many samples most likely has more behind it. */
     private static final int BACKLOG_SAMPLES = 8;
@@ -103,9 +101,6 @@ final class Telling {
             // But the last voters of a crowd listen for only a few copies, and its calls go anyway.
             sleeps += toldUs == LONG_AGO || !peer.hearsCalls() || owed.movesCrowd ? missed : 0;
             lapses += toldUs == LONG_AGO ? 1 : 0;
-            if (owed.movesWide && missed > 10 * WIDE_MISS) {
-                owed.pollPromptly();
-            }
             missed = 0;
         }
         owed.survey();
@@ -174,7 +169,7 @@ final class Telling {
 
     /** Whether it has a {@code safety} commit that need not take turns with a crowd's. */
     boolean isForSafety() {
-        return owed.forSafety && !(owed.movesWide && missed + sleeps < WIDE_HASTE_MISS);
+        return owed.forSafety;
     }
 
     /** Whether it has an outcome, or more samples that it sends only once these are logged. */
@@ -233,12 +228,11 @@ final class Telling {
 
     /** Whether a copy is worth its bytes in a frame that goes now. */
     boolean rides(long nowUs) {
-        double worth = contact.channel.isReserved()
-                ? RESERVED_MISS / 2
-                : knob(owed.moves ? Knob.RIDE_MISS : Knob.READER_RIDE_MISS);
+        double worth =
+                contact.channel.isReserved() ? RESERVED_MISS / 2 : owed.moves ? knob(Knob.RIDE_MISS) : READER_RIDE_MISS;
 
         boolean callsGoOn = sleeps > callsUntil() && mustCallFirst();
-        return missed > (owed.movesWide ? WIDE_MISS : worth)
+        return missed > worth
                 && !callsGoOn
                 && !waitsForOutcome()
                 && contact.listensFromUs() <= nowUs + contact.leadUs();
@@ -381,15 +375,12 @@ final class Telling {
 
     /** Among a crowd, some path is worse than it has seemed so far. */
     private double delivery() {
-        return owed.movesCrowd || owed.movesWide ? peer.path().worstDelivery() : contact.toldDelivery();
+        return owed.movesCrowd ? peer.path().worstDelivery() : contact.toldDelivery();
     }
 
     private double enough() {
         if (owed.movesCrowd) {
             return CROWD_MISS;
-        }
-        if (owed.movesWide) {
-            return WIDE_MISS;
         }
         if (contact.channel.isReserved()) {
             return RESERVED_MISS;

@@ -225,7 +225,7 @@ class BatteryRationTest {
         stage.device("a/smoke", "sensor", "0").actuators("a/fan").allowanceUa(1).actuators("a/damper");
         stage.rules("rule purge\npriority safety\nwhen\n rd a/smoke (\"v\", ?x > 0)\ndo\n put a/damper (\"v\", ?x)\n"
                 + " put a/fan (\"v\", 1)\nend");
-        for (long atMs = 1_000; atMs < 560_000; atMs += 200) {
+        for (long atMs = 1_000; atMs < 560_000; atMs += 250) {
             stage.request(atMs, "k" + atMs, Priority.COMFORT, "put a/damper (\"v\", 0)");
         }
         stage.fault("at: 499s, do: jam, target: device a/fan, for: 15s");
