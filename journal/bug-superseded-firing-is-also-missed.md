@@ -9,4 +9,4 @@ Giving its tuples up then ended a match that seemed to have had no attempt.
 
 **Fix.** A superseded firing is the record of the first match that is given up, whether or not it had bound it. The others already got a record each.
 
-**Test.** `SoakTest`, whose seed 229 failed without the fix.
+**Test.** `SoakTest`, whose seed 229 failed without the fix. `SafetyStandsTest` has a like case, which was not tried without it.

@@ -96,7 +96,19 @@ The gap between frames of a full channel, which a crowd must not have, hid that 
 
 The wrong guess was that the slots were the cost. Half of it was devices that had voted, listening while the gateway waited for another's slot.
 
-## A second pass
+## A second pass, which is not in the product
+
+Its code is in the history, as "Send a near report twice, and tell a wide commit blindly". `PacingLimitsTest` fails on it: a sensor whose readings set nothing off spends 0.122 of a day where 0.1 is allowed. That was not traced,
+and half of the simulation suite was not run on it. "Kept" below means kept in that commit.
+
+| twelve sites from seed 73001, three coordinators | without it | with it |
+|---|---|---|
+| peak, 21 cells: p50 / p99, ms; µC | 64.1 / 242; 960 | 62.1 / 236; 955 |
+| load 1.6, 7 cells: p99, ms | 332 | 323 |
+| far, 7 cells: within 1 s; served | 96.9%; 99.51% | 98.1%; 99.85% |
+| `csma`, 7 cells: p99, ms | 564 | 534 |
+
+These sites are 4 to 15% slower than the ones that were tuned on.
 
 These trials have 7 cells and one coordinator. Far links' unserved swing by half between equal runs, since they come in pairs and from one or two cells.
 
