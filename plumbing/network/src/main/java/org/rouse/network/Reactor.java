@@ -23,7 +23,8 @@ import org.rouse.network.TurnTaker.State;
  * prompt loops, so a node stays in touch however many loops are held up. Every method may be called from any thread.
  */
 public final class Reactor implements AutoCloseable {
-    private static final long ORIGIN_NS = System.nanoTime();
+    /** A whole second, so that round times are the same on any clock that is made from the system's. */
+    private static final long ORIGIN_NS = Math.floorDiv(System.nanoTime(), 1_000_000_000L) * 1_000_000_000L;
     /** How long work waits before it is worth another thread. */
     private static final long PATIENCE_US = 3_000;
 

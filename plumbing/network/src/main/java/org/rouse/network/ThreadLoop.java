@@ -26,6 +26,7 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     /** How far apart the entries of one beat reach a busy node from the others. */
     private static final long COMPANY_US = 500;
 
+    private static final long ROUND_US = 50_000;
     private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
     private static final long LONGEST_DELAY_US = TimeUnit.DAYS.toMicros(36_500);
 
@@ -115,6 +116,20 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
         TimerHeap.Slot slot = new TimerHeap.Slot(nowUs() + Math.min(Math.max(0, delayUs), LONGEST_DELAY_US), task);
         onLoop(() -> timers.add(slot));
         return () -> onLoop(() -> timers.remove(slot));
+    }
+
+    /** A wake costs an idle node more than most looks do, so the loops of a shared reactor all look at the same round times. */
+    @Override
+    public Timer poll(long delayUs, Runnable task) {
+        long latestUs = longestPollUs(delayUs);
+        return after(latestUs == delayUs ? delayUs : latestUs - Math.floorMod(nowUs() + latestUs, ROUND_US), task);
+    }
+
+    @Override
+    public long longestPollUs(long delayUs) {
+        return reactor.isShared() && delayUs > ROUND_US - ROUND_US / 10 && delayUs < LONGEST_DELAY_US
+                ? delayUs + ROUND_US / 2
+                : delayUs;
     }
 
     @Override

@@ -142,6 +142,19 @@ class ReactorTest {
     }
 
     @Test
+    void aLookIsMovedByAtMostHalfItsDelay() throws Exception {
+        ThreadLoop loop = reactor.loop();
+        for (long delayUs : new long[] {1_000, 50_000, 70_000}) {
+            CompletableFuture<Long> ranUs = new CompletableFuture<>();
+            long askedUs = loop.nowUs();
+            loop.poll(delayUs, () -> ranUs.complete(loop.nowUs()));
+
+            assertThat(ranUs.get(30, SECONDS) - askedUs).isGreaterThanOrEqualTo(delayUs / 2);
+            assertThat(loop.longestPollUs(delayUs)).isBetween(delayUs, delayUs + delayUs / 2);
+        }
+    }
+
+    @Test
     void aNapEndsAtTheNextPunctualTimer() {
         Pacer pacer = new Pacer(1_000);
         pacer.wakeBy(8_000, 0);

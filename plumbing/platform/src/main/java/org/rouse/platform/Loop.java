@@ -35,7 +35,7 @@ public interface Loop {
 
     /**
      * As {@link #after}, for a task that only looks whether anything is due. A loop that knows its whole world to be idle may put it
-     * off.
+     * off, and any loop may move it a little either way, to share a wake.
      */
     default Timer poll(long delayUs, Runnable task) {
         return after(delayUs, task);

@@ -315,7 +315,9 @@ final class GroupMember implements Member {
     /** A tick takes its turn behind the messages that wait, so the ticks of many groups cannot crowd those out. */
     private void tickAfter(long delayUs) {
         ticker.cancel();
-        ticker = seat.loop().after(delayUs, alert);
+        boolean hasSlack = delayUs == TICK_US
+                && roles.electionDueUs() - seat.nowUs() > seat.loop().longestPollUs(delayUs);
+        ticker = hasSlack ? seat.loop().poll(delayUs, alert) : seat.loop().after(delayUs, alert);
     }
 
     private void receive(String from, byte[] bytes) {

@@ -58,6 +58,16 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public Timer poll(long delayUs, Runnable task) {
+        return loop.poll(delayUs, task);
+    }
+
+    @Override
+    public long longestPollUs(long delayUs) {
+        return loop.longestPollUs(delayUs);
+    }
+
+    @Override
     public Timer punctually(long delayUs, Runnable task) {
         return loop.punctually(delayUs, task);
     }
