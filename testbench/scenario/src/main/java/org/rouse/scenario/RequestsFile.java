@@ -3,6 +3,7 @@ package org.rouse.scenario;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -43,24 +44,25 @@ final class RequestsFile {
     }
 
     static String print(Request request) {
-        return JSON.createObjectNode()
+        ObjectNode line = JSON.createObjectNode()
                 .put("at_ms", new BigDecimal(ScenarioTables.millis(request.atUs())))
                 .put("key", request.key())
                 .put("deadline_ms", request.deadline().toMillis())
                 .put("priority", request.priority().word())
-                .put("ops", request.ops())
-                .toString();
+                .put("ops", request.ops());
+        return (request.why().isEmpty() ? line : line.put("why", request.why())).toString();
     }
 
     private static void read(FileMapping fields, Consumer<Request> requests) {
-        fields.allowOnly(List.of("at_ms", "key", "deadline_ms", "priority", "ops"));
+        fields.allowOnly(List.of("at_ms", "key", "deadline_ms", "priority", "ops", "why"));
         Duration at = fields.required("at_ms", RequestsFile::milliseconds);
         String key = fields.required("key", text -> text);
         String ops = fields.required("ops", text -> text);
         Duration deadline = fields.optional("deadline_ms", RequestsFile::milliseconds, Limits.DEFAULT_DEADLINE);
         Priority priority = fields.optional("priority", RequestsFile::priority, Priority.NORMAL);
+        String why = fields.optional("why", text -> text, "");
         if (at != null && key != null && ops != null) {
-            requests.accept(new Request(FileMapping.toMicros(at), key, deadline, priority, ops));
+            requests.accept(new Request(FileMapping.toMicros(at), key, deadline, priority, ops, why));
         }
     }
 

@@ -193,6 +193,25 @@ class SiteTestsTest {
         aTrueTestPasses(lines);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "at 2027-10-30 12:00 | at 2027-10-31 02:41 +02:00 | expect nothing for 12h | expect c/begun (1) | expect c/begun (2)",
+                "at 2027-03-27 12:00 | at 2027-03-28 03:00 | expect c/night (false) | expect c/flush (false) for 9m"
+                        + " | expect c/flush (true) within 1m | expect c/flush (true) for 9m | expect c/flush (false) within 2m"
+            })
+    void aSpanOfAScheduleComesOnceOnTheDaysThatTheClocksChange(String lines) throws IOException {
+        write("rules/b.rules", """
+                bag c/begun
+                schedule c/night holds "mon-sun 22:00-02:40"
+                schedule c/flush holds "mon-sun 02:10-02:20"
+                rule night; when; rd c/night (true); do; put c/begun (1); end
+                rule flush; when; rd c/flush (true); do; put c/begun (2); end
+                """);
+
+        aTrueTestPasses(lines);
+    }
+
     @Test
     void aRuleThatAnInterlockRefusesDoesNotStandInForACommandThatCommits() throws IOException {
         write("rules/b.rules", """

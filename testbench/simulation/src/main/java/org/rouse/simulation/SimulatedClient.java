@@ -77,6 +77,7 @@ final class SimulatedClient {
         Submit submit = Submit.newBuilder()
                 .setKey(request.key())
                 .setLines(request.ops())
+                .setWhy(request.why())
                 .setDeadlineMs((int) request.deadline().toMillis())
                 .setUrgency(Protos.urgency(request.priority()))
                 .build();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.scenario.Fault;
 import org.rouse.site.Site;
@@ -38,7 +41,7 @@ class SequenceEditsTest {
     void anIntegralAndAnOrderOutlastAFailoverAnEditAndTheLossOfEveryDisk() throws IOException {
         Workshop shop = new Workshop(folder);
         shop.apply(shop.edited(PLACE, RULES + PLACE));
-        shop.commit("set b1/wanted (\"value\", 350)");
+        shop.ask("b1", order("set b1/wanted (\"value\", 350)", "stuffy"));
         shop.pass(30);
         shop.sample("b1/co2", "ppm", 350);
         shop.pass(15);
@@ -72,14 +75,96 @@ class SequenceEditsTest {
         site.apply(points, RULES, Map.of());
         site.apply(points, RULES.replace("400", "500"), Map.of());
         assertThat(site.tuples("b1/wanted")).containsExactly("(500)");
-        site.commit("set b1/wanted (\"value\", 800)");
+        site.ask("b1", order("set b1/wanted (\"value\", 800)", "works"));
         for (String lines : List.of("set b1/wanted (\"value\", 901)", "set b1/wanted (700)", "get b1/wanted (_)")) {
-            assertThat(site.submit("b1", Urgency.SAFETY, lines).getDecision().getReason())
+            assertThat(site.ask("b1", order(lines, "works"))
+                            .getAnswer()
+                            .getDecision()
+                            .getReason())
                     .isEqualTo(Reason.NOK);
         }
         site.apply(points, RULES.replace("900", "600"), Map.of());
         assertThat(site.tuples("b1/wanted")).contains("(600)");
         assertThatThrownBy(() -> site.apply(points, "", Map.of())).hasMessageContaining("b1/wanted would lose 1 tuple");
+    }
+
+    @Test
+    void aPersonChangesASettingOnlyWithAReasonFromAnyBuilding() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(PLACE, RULES + PLACE));
+        shop.ask("b2", order("put b2/notes (1); set b1/wanted (\"value\", 350)", "stuffy"));
+
+        for (String change : List.of(
+                "set b1/wanted (\"value\", 500)", "drop b1/wanted (_, _)", "then; put b1/wanted (\"value\", 500)")) {
+            for (String building : List.of("b1", "b2")) {
+                assertThat(shop.ask(building, order("put " + building + "/notes (1); " + change, " "))
+                                .getAnswer()
+                                .getDecision()
+                                .getDetail())
+                        .as(change)
+                        .contains("only with a reason");
+            }
+        }
+        assertThat(shop.tuples("b1/wanted")).contains("(350)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"normal", "safety"})
+    void aScheduleThatEndedInAPauseSetsNothingOffAtTheResumption(String priority) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(PLACE, """
+                schedule b1/hours holds "mon-sun 07:00-09:00"
+                rule air; priority %s; when; rd b1/hours (true); rd clock ("hour", > 8); do; put b1/notes (1); end
+                rule turn; every 1s; when; rd b1/hours (true); rd clock ("hour", > 8); do; put b1/notes (2); end
+                """.formatted(priority) + PLACE));
+        shop.pass(5);
+        assertThat(shop.tuples("b1/hours")).containsExactly("(true)");
+
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "works"));
+        shop.stepClocks(Duration.ofHours(5));
+        shop.resume();
+
+        assertThat(shop.tuples("b1/hours")).containsExactly("(false)");
+        assertThat(shop.tuples("b1/notes")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"priority normal", "priority safety", "every 1d"})
+    void aNewRuleNeverSeesAValueThatTheSameEditEnds(String option) {
+        String points = "b1/co2,ppm,sensor,number,,400,\nb1/lamp,on,actuator,number,,0,\n";
+        EditedCampus site = new EditedCampus(points, RULES);
+        site.ask("b1", order("set b1/wanted (\"value\", 800)", "works"));
+
+        site.apply(
+                points,
+                RULES.replace("900", "600") + "rule note; " + option
+                        + "; when; rd b1/wanted (?x); do; put b1/notes (?x); end",
+                Map.of());
+        site.pass(5);
+
+        assertThat(site.tuples("b1/notes")).containsExactly("(600)");
+    }
+
+    @Test
+    void aBagBecomesASetpointOnlyIfThatLosesNoTuple() {
+        String points = "b1/co2,ppm,sensor,number,,400,\nb1/lamp,on,actuator,number,,0,\n";
+        EditedCampus site = new EditedCampus(points, "bag b1/wanted holds (300)");
+        site.commit("set b1/wanted (450)");
+
+        assertThatThrownBy(() -> site.apply(points, RULES, Map.of()))
+                .hasMessageContaining("b1/wanted would lose 1 tuple, (450)");
+        site.commit("set b1/wanted (300)");
+        site.apply(points, RULES, Map.of());
+        assertThat(site.tuples("b1/wanted")).containsExactly("(400)");
+    }
+
+    private static ShardRequest.Builder order(String lines, String why) {
+        return ShardRequest.newBuilder()
+                .setSubmit(Submit.newBuilder()
+                        .setKey(lines)
+                        .setLines(lines)
+                        .setWhy(why)
+                        .setUrgency(Urgency.NORMAL));
     }
 
     @Test

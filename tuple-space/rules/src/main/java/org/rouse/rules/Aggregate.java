@@ -22,6 +22,11 @@ public record Aggregate(
         @Nullable Value fallback) implements Derivation {
     public static final String COUNTED = "counted";
 
+    /** Whether it has a value even with no healthy device. */
+    public boolean alwaysHasValue() {
+        return fallback != null || (quorum == 0 && (kind == Kind.COUNT || kind == Kind.SUM));
+    }
+
     /** What is worked out. */
     public enum Kind {
         MIN,

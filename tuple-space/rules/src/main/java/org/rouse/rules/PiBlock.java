@@ -82,6 +82,10 @@ public record PiBlock(Expression.Operation operation) {
         };
     }
 
+    public List<Expression> limits() {
+        return operation.operands().subList(3, 5);
+    }
+
     /** The variable of its integral. */
     public String variable() {
         return ((Expression.Variable) operation.operands().get(7)).name();

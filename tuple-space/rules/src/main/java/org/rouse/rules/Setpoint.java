@@ -3,7 +3,7 @@ package org.rouse.rules;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
-import java.time.LocalDateTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Tuple;
@@ -33,7 +33,7 @@ public record Setpoint(BigDecimal declared, BigDecimal min, BigDecimal max, Stri
 
     /** An edit may have narrowed the range since the order. */
     @Override
-    public Value valueAt(List<Tuple> tuples, @Nullable LocalDateTime time) {
+    public Value valueAt(List<Tuple> tuples, @Nullable ZonedDateTime time) {
         BigDecimal wanted = declared;
         for (Tuple tuple : tuples) {
             wanted = requireNonNullElse(wantedBy(tuple), wanted);

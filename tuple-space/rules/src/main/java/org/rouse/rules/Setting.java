@@ -1,6 +1,6 @@
 package org.rouse.rules;
 
-import java.time.LocalDateTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Tuple;
@@ -22,5 +22,5 @@ public sealed interface Setting extends Derivation permits Setpoint, WeeklySched
 
     /** Given the bag's tuples, oldest first, of which it passes over any that is no sound order. Null if it needs the time and has none. */
     @Nullable
-    Value valueAt(List<Tuple> tuples, @Nullable LocalDateTime time);
+    Value valueAt(List<Tuple> tuples, @Nullable ZonedDateTime time);
 }

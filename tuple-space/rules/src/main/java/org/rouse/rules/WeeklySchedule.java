@@ -2,8 +2,12 @@ package org.rouse.rules;
 
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Tuple;
@@ -52,15 +56,41 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
         return Stream.concat(exceptions.stream(), orders(tuples, EXCEPT)).toList();
     }
 
-    /** Hours that pass midnight belong to the day on which they begin. */
+    /** Each span comes once, whatever the clocks do. So a schedule stands still through the second of two equal hours. */
     @Override
-    public @Nullable Value valueAt(List<Tuple> tuples, @Nullable LocalDateTime time) {
+    public @Nullable Value valueAt(List<Tuple> tuples, @Nullable ZonedDateTime time) {
         if (time == null) {
             return null;
         }
+        ZoneOffsetTransition change =
+                time.getZone().getRules().previousTransition(time.toInstant().plusNanos(1));
+        LocalDateTime local = time.toLocalDateTime().truncatedTo(ChronoUnit.MINUTES);
+        if (change == null
+                || !time.toInstant()
+                        .isBefore(change.getInstant().plus(change.getDuration().abs()))) {
+            return Value.of(isOn(local, tuples));
+        }
+        return Value.of(
+                change.isOverlap()
+                        ? isOn(change.getDateTimeBefore().minusMinutes(1), tuples)
+                        : isOn(local, tuples) || isInALostSpan(local.minus(change.getDuration()), change, tuples));
+    }
+
+    /** Whether the minute is of a span that the start of summer time leaves out altogether. */
+    private boolean isInALostSpan(LocalDateTime minute, ZoneOffsetTransition gap, List<Tuple> tuples) {
+        Predicate<LocalDateTime> isOff = each -> !isOn(each, tuples);
+        return isOn(minute, tuples)
+                && Stream.iterate(gap.getDateTimeBefore().minusMinutes(1), minute::isAfter, each -> each.plusMinutes(1))
+                        .anyMatch(isOff)
+                && Stream.iterate(gap.getDateTimeAfter(), minute::isBefore, each -> each.minusMinutes(1))
+                        .anyMatch(isOff);
+    }
+
+    /** Hours that pass midnight belong to the day on which they begin. */
+    private boolean isOn(LocalDateTime time, List<Tuple> tuples) {
         int minute = time.getHour() * 60 + time.getMinute();
-        return Value.of(minutesOf(time.toLocalDate(), tuples).get(minute)
-                || minutesOf(time.toLocalDate().minusDays(1), tuples).get(minute + ScheduleText.DAY_MINUTES));
+        return minutesOf(time.toLocalDate(), tuples).get(minute)
+                || minutesOf(time.toLocalDate().minusDays(1), tuples).get(minute + ScheduleText.DAY_MINUTES);
     }
 
     private BitSet minutesOf(LocalDate date, List<Tuple> tuples) {

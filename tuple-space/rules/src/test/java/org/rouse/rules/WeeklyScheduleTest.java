@@ -2,8 +2,8 @@ package org.rouse.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +16,7 @@ import org.rouse.tuples.Value;
 
 class WeeklyScheduleTest {
     private static final List<String> DAYS = List.of("mon", "Tue", "WED", "thurs", "Friday", "sat", "sun");
-    private static final LocalDateTime MONDAY = LocalDateTime.of(2027, 12, 20, 0, 0);
+    private static final ZonedDateTime MONDAY = ZonedDateTime.parse("2027-12-20T00:00Z");
     private static final int PAINTED_DAYS = 21;
 
     /** The model paints each day's half hours onto one strip of time. */

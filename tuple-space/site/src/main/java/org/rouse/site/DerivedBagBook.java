@@ -172,13 +172,19 @@ final class DerivedBagBook {
 
     private @Nullable String addAggregate(Lookup.Total total, String glob, String key, String file, int line) {
         Aggregate written = total.aggregate();
-        List<SiteDevice> matched = globs.devices(glob, total.where(), file, line).stream()
-                .map(name -> requireNonNull(inventory.device(name)))
-                .toList();
+        List<String> inService = globs.devices(glob, total.where(), file, line);
+        // One that is written to survive a dead sensor must also survive that sensor's going out of service.
+        List<SiteDevice> matched = (written.alwaysHasValue() ? globs.inServiceOrNot(glob, total.where()) : inService)
+                .stream().map(name -> requireNonNull(inventory.device(name))).toList();
         List<SiteDevice> devices = matched.stream()
                 .filter(device -> device.point(written.point()) != null)
                 .toList();
-        int quorum = total.quorumIsPercent() ? (written.quorum() * devices.size() + 99) / 100 : written.quorum();
+        List<String> names = devices.stream()
+                .filter(device -> !device.outOfService())
+                .map(SiteDevice::name)
+                .toList();
+        int quorum =
+                total.quorumIsPercent() ? (written.quorum() * Math.max(1, names.size()) + 99) / 100 : written.quorum();
         String objection = matched.isEmpty()
                 ? globs.noDevice(glob, total.where())
                 : devices.isEmpty()
@@ -190,7 +196,6 @@ final class DerivedBagBook {
             mistakes.add(file, line, total.name() + written.point(), () -> objection);
             return null;
         }
-        List<String> names = devices.stream().map(SiteDevice::name).toList();
         weight.add(names.size(), names.stream().mapToLong(String::length).sum());
         String bag =
                 StoreBag.madeUpName(devices.get(0).building(), written.kind().word(), key);

@@ -64,9 +64,19 @@ final class Globs {
         return labels.heading(written, file, line);
     }
 
+    /** Whether a {@code where} would take the two for one label. */
+    boolean readAlike(String label, String other) {
+        return labels.meaning(label).equals(labels.meaning(other));
+    }
+
+    /** What {@link #devices} has found, and those that it left out for being out of service. */
+    List<String> inServiceOrNot(String glob, Where where) {
+        return tree.names(glob).stream().filter(labels.again(where)).toList();
+    }
+
     /** Why {@link #devices} found nothing. */
     String noDevice(String glob, Where where) {
-        boolean allOut = tree.names(glob).stream().anyMatch(labels.again(where));
+        boolean allOut = !inServiceOrNot(glob, where).isEmpty();
         return allOut
                 ? "every device of " + glob + " is out of service; put one back, or change the rule"
                 : glob + " matches no device" + (where.tests().isEmpty() ? "" : " with these labels");

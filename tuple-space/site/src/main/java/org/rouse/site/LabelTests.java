@@ -109,7 +109,7 @@ final class LabelTests {
     }
 
     /** People vary a word's hyphens and full stop. A spreadsheet turns 03 into 3, 2.5 into 2,5, and true into TRUE or WAHR. */
-    private String meaning(String label) {
+    String meaning(String label) {
         return meanings.computeIfAbsent(label, text -> {
             String folded = Spelling.folded(Header.trimmed(text))
                     .replaceAll("(?<=\\p{L})[-_\\s]+(?=\\p{L})|\\s+", " ")

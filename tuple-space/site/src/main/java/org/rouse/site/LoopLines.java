@@ -23,7 +23,7 @@ final class LoopLines {
                 && !Names.building(bag).equals(rule.home());
         if (isAway && line instanceof Line.Seek seek && (seek.is(Line.Verb.RD) || seek.is(Line.Verb.NONE))) {
             return "this rule runs in " + rule.home()
-                    + " on logged values, so it reads other buildings only in when; move this line there";
+                    + " on logged values, so it reads other buildings only in when; read it there, with rd or let";
         }
         if (isAway && (rule.isLoop() || line.is(Line.Verb.GET))) {
             return bag + " is in another building than " + rule.home()

@@ -185,7 +185,7 @@ final class RuleBook {
         int firstOfElse = written.when().size() + written.actions().size();
         List<Line> lines = written.lines();
         Map<Integer, Line> settled = template.needsVersion4()
-                ? new RuleLookups(template, turn, file, globs, labels)
+                ? new RuleLookups(template, turn, file, globs, labels, mistakes)
                         .lines(derived, number -> strings(turn, file, number))
                 : Map.of();
         if (settled == null) {

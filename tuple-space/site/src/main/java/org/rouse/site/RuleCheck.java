@@ -3,6 +3,7 @@ package org.rouse.site;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
@@ -11,6 +12,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Lookup;
 import org.rouse.rules.Names;
 import org.rouse.rules.Operator;
+import org.rouse.rules.PiBlock;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 
@@ -170,6 +172,17 @@ final class RuleCheck {
             return objection != null
                     ? objection
                     : objectionToPut(choice.operands().get(2), point);
+        }
+        Expression unrounded = value instanceof Expression.Operation outer && outer.operator() == Operator.ROUND
+                ? outer.operands().get(0)
+                : value;
+        if (unrounded instanceof Expression.Operation block && block.operator() == Operator.PI) {
+            return new PiBlock(block)
+                    .limits().stream()
+                            .map(limit -> objectionToPut(limit, point))
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null);
         }
         Point.Type type = typeOf(value);
         return type == null || type == point.type() ? null : mismatch(point, "this puts", type);

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Comparator;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.rules.Aggregate;
+import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.AggregateTally;
+import org.rouse.tuples.Value;
 
 /** Labels, aggregates, loops and settings, as a site makes them. */
 class SequenceWordsTest {
@@ -38,6 +44,13 @@ class SequenceWordsTest {
             WHEN put h/state (sum of h/lab/* ('position')); end => an aggregate is of sensors
             WHEN put h/state (count of h/*/temp ('occupied', > 0)); end => this tests a number
             WHEN put h/state (avg(h/*/temp)); end => write it as in: avg of
+            WHEN if ?t > 1 or max of h/*/temp ('celsius') > 60; end => give it a default
+            WHEN if max of h/*/temp ('celsius') > 60 or ?t > 1; end => give it a default
+            WHEN put h/state (if ?t > 1 then avg of h/*/temp ('celsius') else 0); end => give it a default
+            WHEN put h/state (?t > 1 and count of h/*/temp ('celsius') quorum 1 > 0); end => give it a default
+            WHEN let ?n = count of h/*/temp ('celsius') quorum 1; end => no line uses this aggregate
+            WHEN put h/state (if label of h/lab/damper-a ('kind') > 20 then 1 else 2); end => is a string, and this line needs a number
+            rule r; every 1m; do; let ?u = pi(1, gain 2, integral 1m, min 0, max 200); put h/lab/damper-a ('position', round(?u)); end => above the max
             WHEN put h/state (elapsed); end => stand only in a loop
             WHEN put h/state (setpoint h/state); end => no setpoint line declares h/state
             rule r; when; rd h/x ('v', 1) where has h/x; do; put h/state (1); end => nothing sets this rule off
@@ -83,6 +96,59 @@ class SequenceWordsTest {
                         rule -> assertThat(RuleText.print(rule))
                                 .endsWith(
                                         "when for 2m\n  rd h/lab/temp (\"celsius\", > 25)\ndo\n  put h/lab/damper-c (\"position\", 10 * 4)\nend\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if ?t > 1 and TOP > 60",
+                "if TOP > 60 or TOP < 5",
+                "if TOP > 60; put h/state (if ?t > 1 then TOP else 0)",
+                "if ?t > 1 or TOP default 0 > 60",
+                "if ?t > 1 or count of h/*/temp ('celsius') = 0"
+            })
+    void anAggregateNeedsNoDefaultWhereItsRuleCannotDoWithoutIt(String lines) {
+        assertThat(load("WHEN " + lines.replace("TOP", "max of h/*/temp ('celsius')") + "; end")
+                        .rules())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Fume Hood., fume-hood, true", "TRUE, yes, true", "03, 3, true", "3, G, false", "supply, exhaust, false"
+    })
+    void aLabelEqualsAValueJustWhereAWhereWouldChooseIt(String cell, String text, boolean isSame) {
+        String label = "label of h/lab/damper-c (\"kind\")";
+        String rule = "rule r; when; rd h/state (1); if %s = \"%s\"; do; put h/state (\"%s\" != %s); end"
+                .formatted(label, text, text, label);
+        Rule made = SiteLoader.load(SmallSite.files(rule, ",supply,", "," + cell + ","))
+                .rules()
+                .get(0);
+
+        assertThat(((Line.If) made.when().get(1)).holds(Map.of())).isEqualTo(isSame);
+        assertThat(RuleCheck.constant(made.actions().get(0).expressions().get(0)))
+                .isEqualTo(Value.of(!isSame));
+    }
+
+    @Test
+    void anAggregateThatAlwaysHasAValueLetsItsLastDeviceGoOutOfService() {
+        Function<String, Site> without = aggregate -> SiteLoader.load(SmallSite.files(
+                "rule r; when; if " + aggregate + " = 0; do; put h/state (1); end",
+                ",kind,",
+                ",out_of_service,",
+                "temp,gw,5,yes,",
+                "temp,gw,5,yes,yes",
+                "exhaust",
+                "",
+                "supply",
+                ""));
+
+        assertThat(Stream.of("count of h/*/temp (\"celsius\")", "sum of h/*/temp (\"celsius\") quorum 50% default 7")
+                        .flatMap(aggregate -> without.apply(aggregate).bags().stream())
+                        .flatMap(bag -> bag.derivation() instanceof Aggregate each ? Stream.of(each) : Stream.empty())
+                        .map(aggregate ->
+                                new AggregateTally(aggregate).tuples().get(0).toString()))
+                .containsExactly("(0)", "(7)");
+        assertThatThrownBy(() -> without.apply("max of h/*/temp (\"celsius\")")).hasMessageContaining("out of service");
     }
 
     @Test

@@ -305,8 +305,8 @@ public final class Explainer {
                 + Instant.ofEpochMilli(decision.getProposedUs() / 1000);
         return decision.getOutcome() == Outcome.COMMITTED
                 ? start + "."
-                : start + " with " + word(decision.getReason()) + " (" + decision.getBag() + ": " + decision.getDetail()
-                        + ").";
+                : start + " with " + word(decision.getReason()) + " ("
+                        + (decision.getBag().isEmpty() ? "" : decision.getBag() + ": ") + decision.getDetail() + ").";
     }
 
     private static String text(Line line) {

@@ -76,6 +76,11 @@ final class ControlLoop extends LoggedRule {
         return dueUs;
     }
 
+    /** It stays due, and is asked again at the next tick. */
+    void putOff() {
+        dueUs = tenure.steadyUs() + 1;
+    }
+
     /** The work is left to a task of its own, so that an error in it sets this rule aside and no other. */
     void beginTurn() {
         long nowUs = tenure.steadyUs();

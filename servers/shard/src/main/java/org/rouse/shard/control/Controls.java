@@ -34,6 +34,8 @@ public final class Controls {
     private final Home home;
     private final Map<String, List<Control>> following = new HashMap<>();
 
+    private final Map<String, DerivedBag> derived = new HashMap<>();
+
     /** By all that they were made from, so that one outlasts an apply that leaves it as it was. */
     private Map<List<Object>, Control> controls = new LinkedHashMap<>();
 
@@ -73,6 +75,7 @@ public final class Controls {
         });
         former.values().forEach(Control::retire);
         following.clear();
+        derived.clear();
         loops.clear();
         for (Control control : controls.values()) {
             control.followed().forEach(bag -> following
@@ -80,6 +83,8 @@ public final class Controls {
                     .add(control));
             if (control instanceof ControlLoop loop) {
                 loops.add(loop);
+            } else if (control instanceof DerivedBag each) {
+                derived.put(each.bag, each);
             }
         }
         reviewAll();
@@ -100,7 +105,13 @@ public final class Controls {
     public void tick() {
         while (!loops.isEmpty() && loops.element().dueUs() <= tenure.steadyUs()) {
             ControlLoop loop = loops.remove();
-            loop.beginTurn();
+            if (loop.rule.lines().stream()
+                    .map(line -> derived.get(line.bag()))
+                    .anyMatch(bag -> bag != null && bag.isOutdated())) {
+                loop.putOff();
+            } else {
+                loop.beginTurn();
+            }
             loops.add(loop);
         }
         if (!loops.isEmpty()) {

@@ -29,6 +29,9 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     private long spentUntilUs = Long.MIN_VALUE / 2;
     private boolean isWaiting;
 
+    /** Whether its next change ranks before all readers. The first does, since an outage, a pause or an edit may have outdated the value. */
+    private boolean goesFirst = true;
+
     DerivedBag(Tenure tenure, Home home, String bag, Priority priority, long spacingUs) {
         super(tenure, home);
         this.bag = bag;
@@ -40,10 +43,36 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     abstract List<Tuple> wanted(List<Tuple> shown);
 
     @Override
+    public final boolean ranksFirst() {
+        return goesFirst;
+    }
+
+    final void goFirst() {
+        goesFirst = true;
+    }
+
+    /** Whether it shows a value that nobody may act on any more. */
+    final boolean isOutdated() {
+        return goesFirst && mayChange() && !change().isEmpty();
+    }
+
+    @Override
     final void review() {
-        if (isBusy() || isWaiting || tenure.isPaused() || tenure.quarantine().holds(culprit())) {
+        if (isBusy() || isWaiting || !mayChange()) {
             return;
         }
+        List<Line> lines = change();
+        goesFirst &= !lines.isEmpty();
+        if (!lines.isEmpty()) {
+            begin(Derivation.AUTHOR, lines, priority, Limits.DEADLINE);
+        }
+    }
+
+    private boolean mayChange() {
+        return !tenure.isPaused() && !tenure.quarantine().holds(culprit());
+    }
+
+    private List<Line> change() {
         List<Tuple> shown = tuples(bag);
         List<Tuple> missing = new ArrayList<>(wanted(shown));
         List<Line> lines = new ArrayList<>();
@@ -53,9 +82,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
             }
         }
         missing.forEach(tuple -> lines.add(put(bag, tuple)));
-        if (!lines.isEmpty()) {
-            begin(Derivation.AUTHOR, lines, priority, Limits.DEADLINE);
-        }
+        return lines;
     }
 
     @Override
@@ -67,9 +94,9 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     public final void ended(HomeTransaction transaction, @Nullable Decision decision) {
         super.ended(transaction, decision);
         spentUntilUs = Math.max(spentUntilUs, tenure.steadyUs() - BURST * spacingUs) + spacingUs;
-        long pauseUs = decision != null && decision.getOutcome() == Outcome.COMMITTED
-                ? spentUntilUs - tenure.steadyUs()
-                : PAUSE_AFTER_ABORT_US;
+        boolean committed = decision != null && decision.getOutcome() == Outcome.COMMITTED;
+        goesFirst &= !committed;
+        long pauseUs = committed ? spentUntilUs - tenure.steadyUs() : PAUSE_AFTER_ABORT_US;
         isWaiting = pauseUs > 0;
         if (isWaiting) {
             tenure.agenda().after(pauseUs, () -> {

@@ -4,13 +4,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.rules.ClockFace;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -31,9 +31,19 @@ final class SettingBag extends DerivedBag {
         return setting instanceof WeeklySchedule ? List.of(bag, Names.CLOCK) : List.of(bag);
     }
 
+    /** Hours that are over must not open a door, however long its firing has waited. */
+    @Override
+    void changed(String name) {
+        if (name.equals(Names.CLOCK)) {
+            goFirst();
+        }
+        reviewSoon();
+    }
+
     @Override
     List<Tuple> wanted(List<Tuple> shown) {
-        Value value = setting.valueAt(shown, ClockFace.read(tuples(Names.CLOCK)));
+        Value value = setting.valueAt(
+                shown, ClockFacts.shownTime(tenure.state(), tenure.loop().wallUs()));
         // Of two orders that differ only in their last field, the newer stays if it is sound.
         Map<List<Value>, Tuple> wanted = new LinkedHashMap<>();
         shown.forEach(tuple -> wanted.merge(

@@ -30,9 +30,15 @@ public record Discard(String bag, Set<Value> points, List<Tuple> declared, boole
     public static List<Discard> allOf(BuildingPlan old, BuildingPlan next, Succession succession) {
         Set<String> stores =
                 next.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
+        Set<String> derived = next.getBagsList().stream()
+                .filter(StoreBagSpec::hasDerivation)
+                .map(StoreBagSpec::getName)
+                .collect(Collectors.toSet());
         List<Discard> discards = new ArrayList<>();
         for (StoreBagSpec bag : old.getBagsList()) {
-            if (!stores.contains(bag.getName())
+            // A setting that takes an ordinary bag's name puts its own value in place of what that held.
+            boolean isReplaced = !bag.hasDerivation() && !bag.getKept() && derived.contains(bag.getName());
+            if ((isReplaced || !stores.contains(bag.getName()))
                     && !bag.getDerivation().hasAggregate()
                     && !bag.getDerivation().hasLoop()) {
                 discards.add(new Discard(

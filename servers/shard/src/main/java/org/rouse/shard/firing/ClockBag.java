@@ -17,6 +17,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Ticked;
+import org.rouse.shard.state.ClockFacts;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -70,8 +71,7 @@ public final class ClockBag {
         if ((now == minute && stoppedUs == null) || tenure.state().shelves().bag(Names.CLOCK) == null) {
             return;
         }
-        String name = tenure.plan().source().getTimeZone();
-        ZoneId zone = ZoneId.of(name.isEmpty() ? "UTC" : name);
+        ZoneId zone = ClockFacts.zone(tenure.state());
         LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochSecond(now * 60), zone);
         LocalDateTime shown = ClockFace.read(tuples(tenure.state()));
         if (tenure.isPaused() && (shown != null || tenure.state().epoch().isHalfRestored())) {

@@ -99,7 +99,7 @@ public final class HomeTransaction {
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
         begunUs = tenure.steadyUs();
-        standing = new Standing(work.sinceWallUs(), work.urgency(), id);
+        standing = new Standing(work.owner().ranksFirst() ? 0 : work.sinceWallUs(), work.urgency(), id);
         deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
         deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {

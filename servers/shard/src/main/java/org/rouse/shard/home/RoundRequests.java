@@ -146,6 +146,7 @@ final class RoundRequests {
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
                 .setDerives(transaction.work.owner().derives())
+                .setExplained(!transaction.work.cause().getDecision().getWhy().isBlank())
                 .setWouldProbe(!transaction.caution.probes())
                 .setProbed(transaction.caution.probes())
                 .setFinding(probed.getFinding())

@@ -88,6 +88,11 @@ public record Work(
             return false;
         }
 
+        /** Whether it ranks as older than any other. That is only for rare work that needs no device. */
+        default boolean ranksFirst() {
+            return false;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;

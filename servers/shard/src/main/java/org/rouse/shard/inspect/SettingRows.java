@@ -4,17 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.SettingRow;
-import org.rouse.rules.ClockFace;
-import org.rouse.rules.Names;
 import org.rouse.rules.Setpoint;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -36,12 +34,13 @@ final class SettingRows {
     }
 
     private static SettingRow row(Tenure tenure, String name) {
-        Function<String, List<Tuple>> tuples = bag ->
-                tenure.state().shelves().entries(bag).stream().map(Entry::tuple).toList();
         Setting setting = (Setting) requireNonNull(tenure.plan().derivations().get(name));
-        List<Tuple> orders = tuples.apply(name);
+        List<Tuple> orders = tenure.state().shelves().entries(name).stream()
+                .map(Entry::tuple)
+                .toList();
         SettingRow.Builder row = SettingRow.newBuilder().setName(name).setKind(setting.kind());
-        Value value = setting.valueAt(orders, ClockFace.read(tuples.apply(Names.CLOCK)));
+        Value value = setting.valueAt(
+                orders, ClockFacts.shownTime(tenure.state(), tenure.loop().wallUs()));
         if (value != null) {
             row.setValue(Protos.data(value));
         }

@@ -28,6 +28,10 @@ final class DerivedBagGuard {
             }
             Tuple tuple = DeviceLines.entry(effect).tuple();
             boolean isOrder = derivation instanceof Setting && tuple.size() > 1;
+            if (isOrder && branch.request.getForClient() && !branch.request.getExplained()) {
+                return branch.failed(
+                        Reason.NOK, effect.bag(), "a setpoint or schedule is changed only with a reason; give --why");
+            }
             if (isOrder ? effect instanceof Effect.Take : branch.request.getDerives()) {
                 continue;
             }

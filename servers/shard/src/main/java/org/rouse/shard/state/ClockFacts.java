@@ -1,10 +1,15 @@
 package org.rouse.shard.state;
 
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
@@ -28,6 +33,25 @@ public final class ClockFacts {
         LocalDateTime shown = ClockFace.read(
                 state.shelves.entries(Names.CLOCK).stream().map(Entry::tuple).toList());
         return shown == null ? 0 : shown.toEpochSecond(ZoneOffset.UTC) / 60;
+    }
+
+    /** The time that the bag {@code clock} shows, if any. The wall clock tells which it is of two equal times in autumn. */
+    public static @Nullable ZonedDateTime shownTime(ShardState state, long wallUs) {
+        long minute = shownMinute(state);
+        if (minute == 0) {
+            return null;
+        }
+        LocalDateTime shown = LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC);
+        ZoneId zone = zone(state);
+        ZoneOffsetTransition change = zone.getRules().getTransition(shown);
+        return change != null && change.isGap()
+                ? change.getInstant().atZone(zone)
+                : ZonedDateTime.ofLocal(shown, zone, zone.getRules().getOffset(Instant.ofEpochMilli(wallUs / 1000)));
+    }
+
+    public static ZoneId zone(ShardState state) {
+        String name = state.plan.source().getTimeZone();
+        return ZoneId.of(name.isEmpty() ? "UTC" : name);
     }
 
     /** A longer step back is another day for all rules alike, or one would fire again and the one that undoes it would not. */

@@ -19,7 +19,8 @@ public final class RequestSender {
 
     public static CompletableFuture<Cluster.Reply> send(RouseClient client, Request request) {
         String priority = request.priority().name().toLowerCase(Locale.ROOT);
-        return client.submitAsync(new Transaction(request.key(), request.ops(), request.deadline(), priority))
+        return (request.why().isEmpty() ? client : client.because(request.why()))
+                .submitAsync(new Transaction(request.key(), request.ops(), request.deadline(), priority))
                 .thenApply(answer -> new Cluster.Reply(
                         Outcome.valueOf(answer.outcome().toUpperCase(Locale.ROOT)), answer.reason(), answer.txn()))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof RejectedException

@@ -71,7 +71,12 @@ class SeededSequencesTest {
                 readings[sensor] = random.nextInt(10);
                 stage.sample(atMs, "a/s-" + sensor, readings[sensor], "");
             } else {
-                stage.request(atMs, "k" + atMs, pick(Priority.MANUAL, Priority.NORMAL), order().replace('\'', '"'));
+                stage.request(
+                        atMs,
+                        "k" + atMs,
+                        pick(Priority.MANUAL, Priority.NORMAL),
+                        order().replace('\'', '"'),
+                        "a trial");
             }
         }
         for (int faults = random.nextInt(6); faults > 0; faults--) {

@@ -162,7 +162,11 @@ final class Stage {
     }
 
     Stage request(long atMs, String key, Priority priority, String lines) {
-        requests.add(new Request(atMs * 1000, key, Duration.ofSeconds(5), priority, lines));
+        return request(atMs, key, priority, lines, "");
+    }
+
+    Stage request(long atMs, String key, Priority priority, String lines, String why) {
+        requests.add(new Request(atMs * 1000, key, Duration.ofSeconds(5), priority, lines, why));
         return this;
     }
 

@@ -19,11 +19,15 @@ final class ExpectedClock {
         return change != null && change.getInstant().isBefore(start.plusMillis(withinUs / 1000));
     }
 
-    static List<Tuple> at(Scenario scenario, long atUs) {
-        ZonedDateTime time = scenario.settings()
+    static ZonedDateTime timeAt(Scenario scenario, long atUs) {
+        return scenario.settings()
                 .start()
                 .plusMillis(Math.floorDiv(atUs, 1000))
                 .atZone(scenario.site().timeZone());
+    }
+
+    static List<Tuple> at(Scenario scenario, long atUs) {
+        ZonedDateTime time = timeAt(scenario, atUs);
         return List.of(
                 Tuple.point("hour", Value.of(time.getHour())),
                 Tuple.point("minute", Value.of(time.getMinute())),

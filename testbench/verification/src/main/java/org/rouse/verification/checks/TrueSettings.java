@@ -7,7 +7,6 @@ import java.util.stream.LongStream;
 import org.rouse.record.Attempt;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
-import org.rouse.rules.ClockFace;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Setting;
 import org.rouse.site.StoreBag;
@@ -55,7 +54,7 @@ final class TrueSettings {
                     Times.countUpTo(states, BagState::sinceUs, atUs));
             BagState shown = recent.get(recent.size() - 1);
             boolean isRight = LongStream.of(fromUs, atUs + LOOK_EVERY_US)
-                    .mapToObj(us -> ClockFace.read(ExpectedClock.at(history.scenario(), us)))
+                    .mapToObj(us -> ExpectedClock.timeAt(history.scenario(), us))
                     .anyMatch(time -> recent.stream().anyMatch(state -> shown.values()
                             .equals(List.of(requireNonNull(setting.valueAt(state.tuples(), time))))));
             if (!isRight && !disturbed.touches(fromUs, atUs)) {

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
-import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,11 @@ final class DerivedOutlook {
     private DerivedOutlook() {}
 
     static Map<String, List<Tuple>> of(
-            @Nullable Site before, Site site, Instant when, Function<String, List<Tuple>> reader) {
+            @Nullable Site before,
+            Site site,
+            UnaryOperator<String> formerName,
+            Instant when,
+            Function<String, List<Tuple>> reader) {
         Set<StoreBag> old = before == null
                 ? Set.of()
                 : before.bags().stream().filter(bag -> bag.derivation() != null).collect(Collectors.toSet());
@@ -36,8 +40,9 @@ final class DerivedOutlook {
                 .filter(bag -> (bag.derivation() instanceof Aggregate || bag.derivation() instanceof Setting)
                         && !old.contains(bag))
                 .toList();
-        Map<String, List<Tuple>> now =
-                before == null ? Map.of() : Forecast.readAll(changed.stream().flatMap(DerivedOutlook::sources), reader);
+        Map<String, List<Tuple>> now = before == null
+                ? Map.of()
+                : Forecast.readAll(changed.stream().flatMap(bag -> sources(bag, formerName)), reader);
         Map<String, List<Tuple>> contents = new HashMap<>();
         Set<Value> trusted = now.entrySet().stream()
                 .filter(bag -> Names.isHealth(bag.getKey()))
@@ -49,7 +54,8 @@ final class DerivedOutlook {
         for (StoreBag bag : changed) {
             if (bag.derivation() instanceof Aggregate aggregate) {
                 AggregateTally tally = new AggregateTally(aggregate);
-                for (String device : aggregate.devices()) {
+                for (String device :
+                        aggregate.devices().stream().map(formerName).toList()) {
                     now.getOrDefault(device, List.of()).stream()
                             .filter(tuple -> tuple.get(0).equals(Value.of(aggregate.point()))
                                     && trusted.contains(Value.of(device)))
@@ -57,17 +63,18 @@ final class DerivedOutlook {
                 }
                 contents.put(bag.name(), tally.tuples());
             } else if (bag.derivation() instanceof Setting setting) {
-                Value value = setting.valueAt(
-                        now.getOrDefault(bag.name(), List.of()), LocalDateTime.ofInstant(when, site.timeZone()));
+                Value value = setting.valueAt(now.getOrDefault(bag.name(), List.of()), when.atZone(site.timeZone()));
                 contents.put(bag.name(), List.of(Tuple.of(requireNonNull(value))));
             }
         }
         return contents;
     }
 
-    private static Stream<String> sources(StoreBag bag) {
+    private static Stream<String> sources(StoreBag bag, UnaryOperator<String> formerName) {
         return bag.derivation() instanceof Aggregate aggregate
-                ? Stream.concat(Stream.of(Names.health(Names.building(bag.name()))), aggregate.devices().stream())
+                ? aggregate.devices().stream()
+                        .map(formerName)
+                        .flatMap(device -> Stream.of(device, Names.health(Names.building(device))))
                 : Stream.of(bag.name());
     }
 }

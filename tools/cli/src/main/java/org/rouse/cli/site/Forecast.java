@@ -68,12 +68,13 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
     static Forecast of(
             Site site, SiteDifference difference, Before before, Instant when, Function<String, List<Tuple>> reader) {
         Set<Rule> old = new HashSet<>(before.site == null ? List.of() : before.site.rules());
-        Map<String, List<Tuple>> derived = DerivedOutlook.of(before.site, site, when, reader);
         Predicate<Rule> keepsItsMatch = rule -> old.contains(rule) || old.contains(Owners.removedFrom(rule));
         Set<String> names = new HashSet<>(difference.rules().added());
         names.addAll(difference.rules().changed());
         Map<String, String> formerNames = new HashMap<>();
         before.renames.forEach((from, to) -> formerNames.put(to, from));
+        Map<String, List<Tuple>> derived =
+                DerivedOutlook.of(before.site, site, name -> formerNames.getOrDefault(name, name), when, reader);
         boolean movesClock = difference.timeZone() != null;
         HealthOutlook health = new HealthOutlook(site, difference, before);
         Predicate<Rule> isTouched = rule -> names.contains(rule.name())

@@ -33,6 +33,27 @@ class ForecastTest {
     }
 
     @Test
+    void anAggregateCountsARenamedDeviceByItsFormerReading() {
+        Site after = labs("h/c", "h/b", "rule top; when; if max of h/*/co2 (\"ppm\") > 600; do; put h/log (2); end");
+        Map<String, List<Tuple>> bags = Map.of(
+                "h/a/co2", List.of(Tuple.point("ppm", Value.of(700))),
+                "h/health", List.of(Tuple.point("h/a/co2", Value.of("ok"))));
+        Forecast.Before before = new Forecast.Before(BEFORE, Map.of("h/a/co2", "h/c/co2"), Set.of(), Set.of());
+
+        Forecast forecast = Forecast.of(
+                after,
+                SiteDifference.of(BEFORE, after, List.of()),
+                before,
+                Instant.EPOCH,
+                bag -> bags.getOrDefault(bag, List.of()));
+
+        assertThat(forecast.rules())
+                .filteredOn(Forecast.Prospect::firesAtOnce)
+                .extracting(Forecast.Prospect::rule)
+                .containsExactly("top");
+    }
+
+    @Test
     void aRuleThatStaysDisabledDoesNotFire() {
         assertThat(firing(labs("h/c", "h/b"), List.of("purge:h/a"))).isEmpty();
         assertThat(firing(labs("h/c", "h/b"), List.of("purge"))).isEmpty();
@@ -152,21 +173,23 @@ class ForecastTest {
     }
 
     private static Site labs(String first, String second) {
-        return SiteLoader.load(
-                SiteFiles.of(
-                        Map.of(
-                                "gateways.csv",
-                                "gateway\nh/gw\n",
-                                "devices.csv",
-                                """
+        return labs(first, second, "");
+    }
+
+    private static Site labs(String first, String second, String moreRules) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nh/gw\n",
+                "devices.csv",
+                """
                 device,gateway,wake_period_s,on_demand,hardware_id
                 %s/co2,h/gw,5,yes,f4ce360000000001
                 %s/co2,h/gw,5,yes,f4ce360000000002
                 """.formatted(first, second),
-                                "points.csv",
-                                "device,point,role,type\n%s/co2,ppm,sensor,number\n%s/co2,ppm,sensor,number\n"
-                                        .formatted(first, second),
-                                "rules/a.rules",
-                                "bag h/log\nrule purge for lab in h/*; when; rd {lab}/co2 (\"ppm\", > 1000); do; put h/log (1); end\n")));
+                "points.csv",
+                "device,point,role,type\n%s/co2,ppm,sensor,number\n%s/co2,ppm,sensor,number\n".formatted(first, second),
+                "rules/a.rules",
+                "bag h/log\nrule purge for lab in h/*; when; rd {lab}/co2 (\"ppm\", > 1000); do; put h/log (1); end\n"
+                        + moreRules)));
     }
 }
