@@ -1,6 +1,7 @@
 """Settings, loops and gentle changes, as a person at the command line meets them."""
 
 import test_edits
+from by_hand import kill, type_in
 from campus import until
 
 LOOP = """
@@ -11,6 +12,15 @@ rule air
   watch only
 do
   put h/fan ("speed", if schedule h/hours then setpoint h/speed + count of h/* ("alarm", true) else 0)
+end
+"""
+PI = """
+setpoint h/speed holds 30 in 0..80 "%"
+rule air
+  every 1s
+do
+  let ?more = pi(count of h/* ("alarm", true), gain 3, integral 1s, min 0, max 9)
+  put h/fan ("speed", setpoint h/speed + round(?more))
 end
 """
 MARKS = 'bag i/marks\nrule mark; when; none i/marks (0); do; set i/marks ("edition", 1); end\n'
@@ -53,3 +63,23 @@ class SequenceTest(test_edits.SmallSite):
         self.rouse("set", "h/hours", "--reset", "--except", "01-01..12-31", "--why", "done")
         self.rouse("set", "h/speed", "--reset", "--why", "done")
         self.await_speed(30)
+
+    def test_an_integral_and_a_setting_outlast_an_edit_and_the_death_of_every_coordinator(self):
+        self.write_site(PI)
+        self.rouse("apply", "site", "--drop-tuples", "i/marks")
+        viewer = self.rouse("token", "create", "guest", "--role", "viewer")["secret"]
+        self.assertIn("operator", self.run_rouse("set", "h/speed", "50", "--why", "a try", "--token", viewer).stderr)
+        self.assertIn("only with a reason", self.rouse("txn", 'set h/speed ("value", 50)')["detail"])
+        self.rouse("set", "h/speed", "70", "--why", "a stuffy ward")
+        type_in(self.devices, "h/frost alarm true")
+        self.await_speed(70 + 9)
+        type_in(self.devices, "h/frost alarm NaN")
+        self.await_speed(70 + 6)
+
+        for number in self.apis:
+            kill(self.coordinators[number])
+        for number in self.apis:
+            self.start_coordinator(number)
+        self.write_site(PI.replace("0..80", "0..40").replace("gain 3", "gain 4"))
+        self.rouse("apply", "site")
+        self.await_speed(40 + 6)
