@@ -104,8 +104,8 @@ class WithTheDemoTest(DemoCase):
     def test_an_inspection(self):
         self.reader.follow("docs/records.md", "rouse audit", "why: filter change")
         self.reader.follow("docs/records.md", "rouse trend", r"(?s)co2 +ppm +\d+.*fan +health +ok")
-        scrape = self.reader.type('curl -sf -H "Authorization: Bearer $(cat %s)" %s/metrics/points'
-                                  % (self.told(r"token file +(\S+)"), self.told(r"ROUSE_SERVER=([^,]+)")))
+        self.reader.environment["TOKEN_FILE"] = self.told(r"token file +(\S+)")
+        scrape = self.reader.type('curl -sf -H "Authorization: Bearer $(cat $TOKEN_FILE)" "${ROUSE_SERVER%%,*}/metrics/points"')
         scrape.printed(r'^rouse_point\{building="b01",device="b01/c01/lab-1/co2",point="ppm",role="sensor"\} \d+$')
 
 

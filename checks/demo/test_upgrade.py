@@ -146,6 +146,8 @@ class UpgradeTest(ClusterCase):
                 visitors.await_more(20)
 
         self.assert_each_admitted_once(visitors, "from 0.3.0")
+        until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
+        self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
 
     @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
     def test_the_command_refuses_a_harmful_edit_that_a_catalog_of_the_third_release_would_take(self):

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -45,7 +46,8 @@ final class PublishedTransactions {
     private record Order(
             @Nullable String lines,
             @Nullable Long deadlineMs,
-            @Nullable String priority) {}
+            @Nullable String priority,
+            @Nullable String why) {}
 
     /** As in the API, it says nothing of the outcome. */
     private record Problem(String error, @Nullable String message) {}
@@ -109,27 +111,30 @@ final class PublishedTransactions {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {
-            return cluster.submit(transaction(
-                    key, UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString()));
+            return send(key, UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString());
         } catch (CharacterCodingException | JsonProcessingException unreadable) {
             return new Problem(
                     "invalid", "the payload is bare lines in UTF-8, or JSON with lines, deadline_ms and priority");
         } catch (RejectedException rejected) {
             return new Problem(error(rejected.status()), rejected.getMessage());
+        } catch (IllegalArgumentException tooLong) {
+            return new Problem("invalid", String.valueOf(tooLong.getMessage()));
         } catch (NoAnswerException silence) {
             return new Problem("unavailable", silence.getMessage() + "; publish it again under the same key");
         }
     }
 
-    private static Transaction transaction(String key, String text) throws JsonProcessingException {
-        Order order =
-                text.stripLeading().startsWith("{") ? Payloads.read(text, Order.class) : new Order(text, null, null);
+    private Answer send(String key, String text) throws JsonProcessingException {
+        Order order = text.stripLeading().startsWith("{")
+                ? Payloads.read(text, Order.class)
+                : new Order(text, null, null, null);
         Transaction usual = new Transaction(key, Objects.requireNonNullElse(order.lines, ""));
-        return new Transaction(
-                key,
-                usual.lines(),
-                order.deadlineMs == null ? usual.deadline() : Duration.ofMillis(order.deadlineMs),
-                Objects.requireNonNullElse(order.priority, usual.priority()));
+        return (order.why == null ? cluster : cluster.because(order.why))
+                .submit(new Transaction(
+                        key,
+                        usual.lines(),
+                        order.deadlineMs == null ? usual.deadline() : Duration.ofMillis(order.deadlineMs),
+                        Objects.requireNonNullElse(order.priority, usual.priority())));
     }
 
     private static String error(int status) {

@@ -171,7 +171,7 @@ public final class TrendSearch {
         return rows;
     }
 
-    /** It starts with the day before, since that of the start may not have had its first entry yet. */
+    /** It starts with the day before, since that of the start may not have repeated its values yet. */
     private void gather() {
         long fromUs = (since * TICK_US / DAY_US - 1) * DAY_US;
         List<Volume> volumes = trends.volumes().stream()

@@ -17,7 +17,7 @@ public final class FactRecorder {
 
     public FactRecorder(String building, Consumer<AuditRecord> audit, Consumer<TrendSample> trends) {
         this.audit = new AuditRecorder(building, audit);
-        this.trends = new TrendRecorder(trends);
+        this.trends = new TrendRecorder(building, trends);
     }
 
     /** The replica goes on from this state, whose last entry had these times. */

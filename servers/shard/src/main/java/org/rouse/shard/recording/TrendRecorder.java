@@ -28,6 +28,7 @@ import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.recording.TrendSample.Kind;
 import org.rouse.shard.recording.TrendSample.Role;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Hashes;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
@@ -37,7 +38,11 @@ final class TrendRecorder {
     /** Ages are rounded and leaders' clocks differ, so a time may seem to run back. One that runs back further is a clock that was set. */
     private static final long MOST_SLIP_TICKS = 300_000_000 / TICK_US;
 
+    /** So that a node's buildings do not all go through their points in the same moment. */
+    private static final long DAYS_START_WITHIN_US = 3_600_000_000L;
+
     private final Consumer<TrendSample> trends;
+    private final long dayStartsUs;
     private Map<String, Watched> devices = new HashMap<>();
     private long steadyUs;
     private long wallUs;
@@ -64,7 +69,8 @@ final class TrendRecorder {
         }
     }
 
-    TrendRecorder(Consumer<TrendSample> trends) {
+    TrendRecorder(String building, Consumer<TrendSample> trends) {
+        dayStartsUs = Math.floorMod(Hashes.of(building), DAYS_START_WITHIN_US);
         this.trends = trends;
     }
 
@@ -76,7 +82,7 @@ final class TrendRecorder {
     }
 
     void beginEntry(long newSteadyUs, long newWallUs, ShardState state) {
-        boolean isAnotherDay = newWallUs / DAY_US != wallUs / DAY_US;
+        boolean isAnotherDay = (newWallUs - dayStartsUs) / DAY_US != (wallUs - dayStartsUs) / DAY_US;
         steadyUs = newSteadyUs;
         wallUs = newWallUs;
         previousTick = nowTick;
@@ -141,7 +147,7 @@ final class TrendRecorder {
     void committed(List<Op> ops, ShardState state) {
         for (int at = 0; at < ops.size(); at++) {
             Op op = ops.get(at);
-            Watched device = op.getStage() == 0 && Ops.writes(op) ? watched(op.getBag(), state) : null;
+            Watched device = op.getNumber() > 0 && op.getStage() == 0 && Ops.writes(op) ? watched(op.getBag(), state) : null;
             if (device == null) {
                 continue;
             }

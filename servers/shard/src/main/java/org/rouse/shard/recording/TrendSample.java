@@ -17,7 +17,7 @@ import org.rouse.tuples.Value;
  */
 public record TrendSample(String series, long tick, Kind kind, Form form, long number, String text, long delayTicks) {
     public static final long TICK_US = 100_000;
-    /** Each series that has a value is repeated at the first entry of each day by UTC, so that no reader has to look further back. */
+    /** Each series that has a value is repeated in the first hour of each day by UTC, so that no reader has to look further back. */
     public static final long DAY_US = 86_400_000_000L;
 
     private static final int SCALE = 9;
