@@ -147,7 +147,8 @@ final class TrendRecorder {
     void committed(List<Op> ops, ShardState state) {
         for (int at = 0; at < ops.size(); at++) {
             Op op = ops.get(at);
-            Watched device = op.getNumber() > 0 && op.getStage() == 0 && Ops.writes(op) ? watched(op.getBag(), state) : null;
+            Watched device =
+                    op.getNumber() > 0 && op.getStage() == 0 && Ops.writes(op) ? watched(op.getBag(), state) : null;
             if (device == null) {
                 continue;
             }
