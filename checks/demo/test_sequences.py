@@ -73,7 +73,7 @@ class SequenceTest(test_edits.SmallSite):
         self.rouse("set", "h/speed", "70", "--why", "a stuffy ward")
         type_in(self.devices, "h/frost alarm true")
         self.await_speed(70 + 9)
-        type_in(self.devices, "h/frost alarm NaN")
+        type_in(self.devices, "h/frost alarm false")
         self.await_speed(70 + 6)
 
         for number in self.apis:
