@@ -2,8 +2,10 @@ package org.rouse.coordinator;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -31,6 +33,7 @@ final class DiskAlarms {
     private final Map<String, Shortage> shortages = new TreeMap<>();
     private volatile Disk.Space own = new Disk.Space(0, 0);
     private volatile Map<String, List<Alarm>> byBuilding = Map.of();
+    private volatile Set<String> shortOfSpace = Set.of();
 
     private boolean isGivingUp;
 
@@ -67,6 +70,11 @@ final class DiskAlarms {
         return byBuilding.getOrDefault(building, List.of());
     }
 
+    /** Any thread may ask. */
+    boolean haveRoom(List<String> nodes) {
+        return Collections.disjoint(shortOfSpace, nodes);
+    }
+
     /** The disks of the coordinators that are heard. Any thread may ask. */
     List<DiskUsage> heard() {
         List<DiskUsage> disks = new ArrayList<>();
@@ -85,6 +93,7 @@ final class DiskAlarms {
         heard().forEach(usage -> shortages.compute(usage.node(), (node, before) -> judge(usage, before)));
         shortages.keySet().removeIf(node -> directory.getCoordinatorsList().stream()
                 .noneMatch(seat -> seat.getNode().equals(node)));
+        shortOfSpace = Set.copyOf(shortages.keySet());
         byBuilding = shortages.values().stream()
                 .map(Shortage::alarm)
                 .collect(Collectors.groupingBy(alarm -> buildingOf(alarm.getSubject(), directory)));

@@ -20,6 +20,7 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.platform.Loop;
+import org.rouse.replication.MachineImage;
 import org.rouse.replication.Member;
 import org.rouse.replication.MemberStatus;
 import org.rouse.replication.Replica;
@@ -302,12 +303,12 @@ final class Group {
         }
 
         @Override
-        public Supplier<List<byte[]>> snapshot() {
+        public Supplier<MachineImage> snapshot() {
             return service.snapshot();
         }
 
         @Override
-        public void restore(List<byte[]> snapshot) {
+        public void restore(MachineImage snapshot) {
             service.restore(snapshot);
         }
 

@@ -70,6 +70,12 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
     }
 
     @Override
+    public boolean isNeededAtOnce() {
+        return group.name().equals(Directories.CATALOG)
+                || preferredLeader().equals(node.transport().self());
+    }
+
+    @Override
     public boolean isFoundedForGood(List<String> founders) {
         Placement placement = group.placement();
         return placement.getFounded() && Set.copyOf(placement.getFoundersList()).equals(Set.copyOf(founders));

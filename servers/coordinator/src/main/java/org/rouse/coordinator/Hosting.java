@@ -89,6 +89,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final GuardedTransport transport;
     private final NodeHeartbeats peers;
     private final Heap heap;
+    private final int keyPageBytes;
     private final long startedUs;
     private final Group.Node shared;
     private final GatewayDesk desk;
@@ -120,6 +121,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
+        keyPageBytes = settings.sizes().sharedFileBytes();
         heap = Heap.of(resources.heapBytes());
         loop = resources.loops().get(0);
         startedUs = loop.nowUs();
@@ -619,6 +621,21 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public Heap heap() {
         return heap;
+    }
+
+    @Override
+    public int keyPageBytes() {
+        return keyPageBytes;
+    }
+
+    @Override
+    public boolean hasDiskRoom(String building) {
+        return disks.haveRoom(members(building));
+    }
+
+    @Override
+    public void readDisk(Runnable task) {
+        resources.background().execute(task);
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Watch;
 import org.rouse.platform.Loop;
+import org.rouse.replication.MachineImage;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
 import org.rouse.shard.clients.RecentDecisions;
@@ -294,14 +295,14 @@ final class ShardService implements ReplicatedService {
     }
 
     @Override
-    public Supplier<List<byte[]>> snapshot() {
+    public Supplier<MachineImage> snapshot() {
         history.write();
         records.reached(snapshotIndex, shard.committed());
         return records.before(shard.snapshot());
     }
 
     @Override
-    public void restore(List<byte[]> snapshot) {
+    public void restore(MachineImage snapshot) {
         shard.restore(snapshot);
         records.startAt(snapshotIndex, shard::committed);
         revocations.learn(shard.barredTokens());

@@ -2,7 +2,10 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** A coordinator comes back empty, and needs a snapshot of each of fourteen buildings. */
@@ -34,6 +37,28 @@ class RejoiningTest {
         assertThat(site.cluster.status(1).coordinators())
                 .extracting(ClusterStatus.Node::leads)
                 .containsExactly(4, 4, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void leadersStartSpreadThoughOneNodeHasTheNewestLogOfEveryBuilding(int nodes) {
+        TestOperator site = new TestOperator(nodes, nodes, 3 * nodes);
+        int[] all = IntStream.rangeClosed(1, nodes).toArray();
+        site.waitS(20);
+        IntStream.rangeClosed(2, nodes).forEach(node -> site.cluster.disk(node).setSyncUs(1_000_000));
+        for (String building : site.cluster.node(1).buildings()) {
+            var unused = site.cluster.submit(1, building, "last", "put " + building + "/notes (1)");
+        }
+        site.waitS(0.1);
+        site.kill(all);
+        IntStream.of(all).forEach(node -> site.cluster.disk(node).setSyncUs(SimulatedDisk.USUAL_SYNC_US));
+
+        site.start(all);
+        site.waitS(1);
+
+        assertThat(site.cluster.status(1).coordinators())
+                .extracting(ClusterStatus.Node::leads)
+                .containsOnly(3);
     }
 
     private static boolean hasRejoinedAfter(double seconds, long syncUs) {

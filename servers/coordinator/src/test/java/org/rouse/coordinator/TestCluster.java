@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
@@ -74,6 +75,8 @@ final class TestCluster {
     Sizes sizes = Sizes.DEFAULT;
 
     long heapBytes = Long.MAX_VALUE;
+    /** How long a node's work in the background waits. */
+    LongSupplier backgroundUs = () -> 0;
 
     /** Whether their cluster file has a row for the first. */
     boolean listsTheFirst = true;
@@ -153,9 +156,10 @@ final class TestCluster {
         try {
             return mailbox.equals("raft/(catalog)")
                     || (mailbox.equals("peers")
-                            && Gossip.parser()
-                                    .parseFrom(message, 1, message.length - 1)
-                                    .hasDirectory());
+                            && Set.of(Gossip.KindCase.DIRECTORY, Gossip.KindCase.DIFFERENCE)
+                                    .contains(Gossip.parser()
+                                            .parseFrom(message, 1, message.length - 1)
+                                            .getKindCase()));
         } catch (InvalidProtocolBufferException unreadable) {
             throw new AssertionError(unreadable);
         }
@@ -196,8 +200,15 @@ final class TestCluster {
         Life life = connect(name(number));
         spareLoops.put(number, new SpareLoop(life));
         List<Loop> loops = hasSpareLoops ? List.of(life, life, spareLoop(number)) : List.of(life, life);
-        NodeResources resources =
-                new NodeResources(loops, life, life::execute, life, disk(number), random.split(), heapBytes, () -> 0);
+        NodeResources resources = new NodeResources(
+                loops,
+                life,
+                task -> life.after(backgroundUs.getAsLong(), task),
+                life,
+                disk(number),
+                random.split(),
+                heapBytes,
+                () -> 0);
         nodes.put(
                 number,
                 CoordinatorNode.start(

@@ -29,7 +29,11 @@ final class TestOperator {
     final TestCluster cluster;
 
     TestOperator(int coordinators, int replicas, int buildings) {
-        cluster = new TestCluster(coordinators, replicas);
+        this(new TestCluster(coordinators, replicas), buildings);
+    }
+
+    TestOperator(TestCluster cluster, int buildings) {
+        this.cluster = cluster;
         apply(1, Sites.of(buildings, ""));
     }
 

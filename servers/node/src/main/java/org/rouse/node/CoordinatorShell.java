@@ -8,8 +8,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +39,12 @@ import org.slf4j.LoggerFactory;
 /** A coordinator on real threads, sockets and files, with its HTTP API. */
 public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
-    private static final AtomicBoolean WARM = new AtomicBoolean();
+    private static final CompletableFuture<CoordinatorNode> FIRST_NODE = new CompletableFuture<>();
+    /** It runs once in a process, however often it is begun. */
+    private static final FutureTask<?> WARM_UP =
+            new FutureTask<>(() -> WarmUp.run(() -> FIRST_NODE.isDone() && leadsABuilding(FIRST_NODE.join()))
+                    .size());
+
     private static final int MOST_LOOPS = 8;
     // Waking threads and syncing would be a third of what a busy node does, and this is little beside the radio.
     private static final Duration NAP = Duration.ofNanos(700_000);
@@ -70,9 +76,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     }
 
     public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
-        if (!WARM.getAndSet(true)) {
-            Threads.daemon("warm-up", WarmUp::run).start();
-        }
+        Threads.daemon("warm-up", WARM_UP).start();
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         List<String> founders = founders(settings.coordinators().keySet(), settings.replicas());
         NodeSettings own = new NodeSettings(
@@ -108,12 +112,22 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         Runtime.getRuntime().maxMemory(),
                         Threads::machineUs),
                 listener);
+        FIRST_NODE.complete(node);
         ApiServer api = ApiServer.start(node, settings.api(), credentials);
         String host = settings.coordinators()
                 .getOrDefault(node.name(), settings.listen())
                 .getHostString();
         node.advertise(api.urlAs(host).toString());
         return new CoordinatorShell(node, transport, api.url());
+    }
+
+    /** Only after a {@link #start}. */
+    public static void awaitWarmUp() throws ExecutionException, InterruptedException {
+        WARM_UP.get();
+    }
+
+    private static boolean leadsABuilding(CoordinatorNode node) {
+        return node.buildings().stream().map(node::leaderOf).anyMatch(node.name()::equals);
     }
 
     /** For a node in service, which outlives an internal error of a leader. */

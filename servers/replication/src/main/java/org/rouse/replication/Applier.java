@@ -1,7 +1,6 @@
 package org.rouse.replication;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -20,7 +19,7 @@ final class Applier {
     private final Sizes sizes;
     private final Executor background;
     private final double stagger;
-    private final Replica.Machine machine;
+    private final ReplayingMachine machine;
     private final GroupStore store;
     private final Boot boot;
     private final TreeMap<String, Rejoined> rejoined = new TreeMap<>();
@@ -33,7 +32,7 @@ final class Applier {
     private boolean overridden;
     private boolean closed;
 
-    Applier(Seat seat, Replica.Machine machine, GroupStore store, Boot boot) {
+    Applier(Seat seat, ReplayingMachine machine, GroupStore store, Boot boot) {
         sizes = seat.sizes();
         background = seat.aides().background();
         // Members would otherwise all snapshot at the same entry, leaving no quorum with a quiet disk.
@@ -63,9 +62,9 @@ final class Applier {
         }
         bytesSinceSnapshot += weight(entry);
         long least = sizes.snapshotAfterBytes();
+        long dueBytes = machine.isBehind() ? 8 * least : Math.max(least / 8, Math.min(8 * least, 2 * snapshotBytes));
         // At the multiples MicroRaft would otherwise take a snapshot of its own, and wait for the disk.
-        if (bytesSinceSnapshot >= stagger * Math.max(least / 8, Math.min(8 * least, 2 * snapshotBytes))
-                || index % sizes.snapshotEveryEntries() == 0) {
+        if (bytesSinceSnapshot >= stagger * dueBytes || index % sizes.snapshotEveryEntries() == 0) {
             compact(raft, index);
         }
     }
@@ -88,13 +87,14 @@ final class Applier {
     Supplier<Snapshot> snapshot(SnapshotHeader.Builder header) {
         ByteString unfinished = fragments;
         machine.snapshotEndsAt(header.getLast().getIndex());
-        Supplier<List<byte[]>> captured = machine.snapshot();
+        Supplier<MachineImage> captured = machine.snapshot();
         header.addAllRejoined(rejoined.values()).setFence(fence).setOverridden(overridden);
         return () -> {
             List<ByteString> chunks = new ArrayList<>();
             chunks.add(unfinished);
-            captured.get().forEach(chunk -> chunks.add(UnsafeByteOperations.unsafeWrap(chunk)));
-            return Snapshot.of(header, chunks, sizes.pieceBytes());
+            MachineImage image = captured.get();
+            chunks.addAll(image.chunks());
+            return Snapshot.of(header, chunks, image.files(), sizes.pieceBytes());
         };
     }
 
@@ -106,7 +106,7 @@ final class Applier {
         machine.snapshotEndsAt(snapshot.header().getLast().getIndex());
         fence = snapshot.header().getFence();
         snapshotBytes = snapshot.bytes();
-        machine.restore(chunks.stream().skip(1).map(ByteString::toByteArray).toList());
+        machine.restore(new MachineImage(chunks.subList(1, chunks.size()), snapshot.files()));
         overridden = snapshot.header().getOverridden();
         if (overridden) {
             machine.overridden();
@@ -119,7 +119,7 @@ final class Applier {
         Supplier<Snapshot> captured = snapshot(header.toBuilder());
         raft.compact(header, tailStart(raft, index));
         bytesSinceSnapshot = 0;
-        store.encode(captured, background, snapshot -> {
+        store.inBackground(captured, background, snapshot -> {
             if (!closed && index > encodedIndex) {
                 encodedIndex = index;
                 snapshotBytes = snapshot.bytes();

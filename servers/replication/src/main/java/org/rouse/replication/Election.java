@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Position;
@@ -29,6 +30,8 @@ final class Election {
     private static final long JITTER_US = 100_000;
     /** How far apart two members may notice that a node is lost. With shorter turns the first would inherit all that it led. */
     private static final long NOTICING_US = 60_000;
+    /** The same for a node that refuses connections, which each finds at its next dialling. */
+    private static final long NOTICING_A_DEATH_US = 25_000;
 
     /** How far apart two members may have last heard a node that has work to send. */
     private static final long AGREEING_US = 10_000;
@@ -53,6 +56,9 @@ final class Election {
     /** By who granted the current ask. */
     private final TreeMap<String, Grant> grants = new TreeMap<>();
 
+    /** Those of them whose logs are as new as this one. */
+    private final Set<String> level = new HashSet<>();
+
     private final TreeMap<String, Long> answeredUs = new TreeMap<>();
     private @Nullable VoteAsk ask;
     /** Who has answered the current ask, and when it was last sent, which is never until it is synced. */
@@ -69,13 +75,19 @@ final class Election {
     private int lastLedTerm;
     private boolean gaveWay;
     private boolean deferred;
+    private boolean hasAsked;
     private long waitedOutLagUs;
+
+    /** The last trial that was refused only because the leader seemed alive. */
+    private @Nullable Refusal tooSoon;
 
     private record Grant(long boot, boolean rejoined) {}
 
-    /** Hears of a win, and whether it took a recovery quorum. */
+    private record Refusal(String candidate, Envelope trial) {}
+
+    /** Hears of a win, and whether it took a recovery quorum. An heir should lead instead, once it has the log. */
     interface Winner {
-        void won(boolean recovering);
+        void won(boolean recovering, @Nullable String heir);
     }
 
     Election(MemberSender outbox, GroupStore store, Winner winner) {
@@ -102,6 +114,7 @@ final class Election {
 
     void leaderWasAlive(long atUs) {
         ask = null;
+        tooSoon = null;
         recoverableSinceUs = NEVER;
         quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
@@ -137,7 +150,8 @@ final class Election {
         if (raft.isCandidate() || raft.leader() != null) {
             raft.follow(raft.term());
         }
-        if (raft.lastIndex() > 0) {
+        // The first founder tries at every tick, unless the answers would then come too late for each trial.
+        if (raft.lastIndex() > 0 || (isFirstFounder() && patience.lagUs() > 0)) {
             waitFor(patience.trialUs());
         } else if (!isFirstFounder()) {
             waitFor(patience.silenceUs());
@@ -176,8 +190,10 @@ final class Election {
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(patience.silenceUs());
-        } else if (granted && !boot.hasRejoined() && !gaveWay && seat.self().equals(preferredLeader())) {
-            dueUs = raft.isCandidate() || raft.term() > lastLedTerm ? dueUs : seat.nowUs();
+        } else if (theirs.getTrial() && isLoyal()) {
+            tooSoon = new Refusal(candidate, message);
+        } else if (theirs.getTrial() && hasYetToCompareLogs() && !message.getRejoined()) {
+            dueUs = seat.nowUs();
         } else if (granted && ask == null && !gaveWay) {
             // Only once, or a member that cannot hear the answers would keep all others from standing.
             gaveWay = true;
@@ -189,6 +205,7 @@ final class Election {
                         .setTrial(theirs.getTrial())
                         .setTerm(theirs.getTerm())
                         .setAskerBoot(message.getBoot())
+                        .setLast(raft.last())
                         .setGranted(granted));
         boolean rejoinedWhenVoting = boot.hasRejoined();
         if (theirs.getTrial()) {
@@ -215,6 +232,9 @@ final class Election {
                 && answer.getTrial() == ask.getTrial()
                 && answer.getTerm() == ask.getTerm()) {
             grants.put(voter, new Grant(message.getBoot(), message.getRejoined()));
+            if (!answer.hasLast() || answer.getLast().equals(raft.last())) {
+                level.add(voter);
+            }
             tally(ask);
         }
     }
@@ -261,8 +281,14 @@ final class Election {
         boolean gone = leader != null && seat.transport().isGone(leader);
         if (gone || (leader != null && seat.transport().isSilent(leader))) {
             // A trial is refused by those who have yet to notice a silence.
-            dueUs = seat.nowUs() + (gone ? 0 : AGREEING_US) + turnUs(NOTICING_US);
+            dueUs = seat.nowUs() + (gone ? turnUs(NOTICING_A_DEATH_US) : AGREEING_US + turnUs(NOTICING_US));
             raft.forsakeLeader();
+            // Whoever noticed first would otherwise wait out a whole trial, and the others would wait for it.
+            Refusal regretted = tooSoon;
+            tooSoon = null;
+            if (regretted != null) {
+                asked(regretted.candidate, regretted.trial);
+            }
         }
     }
 
@@ -291,6 +317,8 @@ final class Election {
         VoteAsk begun = builder.setLast(raft.last()).build();
         ask = begun;
         grants.clear();
+        level.clear();
+        hasAsked = true;
         answerers.clear();
         askedUs = NEVER;
         store.afterSync(() -> {
@@ -333,7 +361,7 @@ final class Election {
             }
             leaderIsAlive();
             raft.lead();
-            winner.won(recovering);
+            winner.won(recovering, recovering ? heir() : null);
         } else if (recovering && defers()) {
             deferred = true;
             ask = null;
@@ -343,10 +371,35 @@ final class Election {
         }
     }
 
-    /** After a start of all, the quickest node would win every group. So each member leaves its first chance to the preferred one. */
+    private boolean hasYetToCompareLogs() {
+        return !hasAsked && !boot.hasRejoined() && raft.lastIndex() > 0 && raft.term() == lastLedTerm;
+    }
+
+    /**
+     * After a start of all, every member holds a trial at once. Each leaves its first chance to any with as new a log that is nearer to
+     * the preferred leader in the list of voters, so they do not split the vote.
+     */
     private boolean defers() {
+        List<String> voters = raft.voters();
+        // A first founder's head start is soon lost among a thousand foundings.
+        int first = raft.lastIndex() == 0 && patience.lagUs() > 0
+                ? voters.indexOf(seat.initial().getVoters(0))
+                : voters.indexOf(preferredLeader());
+        ToIntFunction<String> rank = voter -> Math.floorMod(voters.indexOf(voter) - first, voters.size());
+        return !deferred
+                && first >= 0
+                && level.stream().anyMatch(other -> rank.applyAsInt(other) < rank.applyAsInt(seat.self()));
+    }
+
+    /** The preferred leader, if that is another member, whose node is up. */
+    private @Nullable String heir() {
         String preferred = preferredLeader();
-        return !deferred && !preferred.equals(seat.self()) && grants.containsKey(preferred);
+        return (answeredUs.containsKey(preferred) || seat.sentry().tokenOf(preferred) != 0)
+                        && !seat.sentry().isLost(preferred)
+                        && raft.voters().contains(preferred)
+                        && !preferred.equals(seat.self())
+                ? preferred
+                : null;
     }
 
     /** At a founding, the first founder has a head start instead. */
@@ -360,7 +413,7 @@ final class Election {
             quorateSinceUs = seat.nowUs();
         }
         quorateUs = seat.nowUs();
-        return seat.nowUs() - recoverableSinceUs >= GRACE_US
+        return seat.nowUs() - recoverableSinceUs >= GRACE_US + patience.lagUs()
                 || (raft.lastIndex() > 0 && quorateUs - quorateSinceUs >= VETO_US);
     }
 

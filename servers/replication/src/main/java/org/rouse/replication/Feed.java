@@ -1,16 +1,21 @@
 package org.rouse.replication;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
 import org.rouse.replication.proto.Entry;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Gap;
+import org.rouse.replication.proto.Piece;
 import org.rouse.replication.proto.PiecesHeld;
 import org.rouse.replication.proto.Position;
 import org.rouse.replication.proto.Progress;
 import org.rouse.replication.proto.Rest;
 import org.rouse.replication.proto.SnapshotPiece;
+import org.rouse.replication.store.GroupStore;
+import org.rouse.replication.store.OutgoingSnapshot;
+import org.rouse.replication.store.SharedFile;
 import org.rouse.replication.store.Snapshot;
 
 /**
@@ -36,13 +41,14 @@ final class Feed {
     private final MemberSender outbox;
     private final Seat seat;
     private final Raft raft;
+    private final GroupStore store;
     private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
     private Position lastSent;
     private long sentUs;
     private long sentCommitIndex;
     private int rewinds;
-    private @Nullable Snapshot snapshot;
+    private @Nullable OutgoingSnapshot snapshot;
     private int piecesSent;
     private int piecesHeld;
 
@@ -57,7 +63,8 @@ final class Feed {
     /** The token under which the member rests, or zero. */
     private long restToken;
 
-    Feed(String node, MemberSender outbox) {
+    Feed(String node, MemberSender outbox, GroupStore store) {
+        this.store = store;
         this.node = node;
         this.outbox = outbox;
         seat = outbox.seat();
@@ -97,6 +104,10 @@ final class Feed {
         return rejoined;
     }
 
+    List<SharedFile> filesInTransit() {
+        return snapshot == null ? List.of() : snapshot.files();
+    }
+
     boolean isReady() {
         return rejoined
                 && heardWithin(LIVE_US)
@@ -127,6 +138,7 @@ final class Feed {
         } else if (snapshot != null && progress.hasPieces()) {
             PiecesHeld held = progress.getPieces();
             piecesHeld = held.getCount();
+            piecesSent = Math.max(piecesSent, piecesHeld);
             if (held.getMissed()) {
                 rewinds++;
                 piecesSent = piecesHeld;
@@ -147,8 +159,12 @@ final class Feed {
             beginSnapshot();
         }
         if (snapshot != null) {
-            while (piecesSent < Math.min(snapshot.pieces().size(), piecesHeld + PIECES_IN_FLIGHT)) {
-                sendPiece(piece(snapshot).setPiece(snapshot.pieces().get(piecesSent)));
+            while (piecesSent < Math.min(snapshot.pieces(), piecesHeld + PIECES_IN_FLIGHT)) {
+                Piece next = snapshot.piece(piecesSent);
+                if (next == null) {
+                    break;
+                }
+                sendPiece(piece(snapshot).setPiece(next));
                 piecesSent++;
             }
             return;
@@ -205,7 +221,7 @@ final class Feed {
     private void beginSnapshot() {
         Snapshot latest = raft.snapshot();
         if (latest != null && heardWithin(LIVE_US)) {
-            snapshot = latest;
+            snapshot = new OutgoingSnapshot(latest, store, seat.aides().background());
             piecesSent = 0;
             piecesHeld = 0;
             rewind(latest.header().getLast());
@@ -242,7 +258,7 @@ final class Feed {
         outbox.send(node, Envelope.newBuilder().setAppend(append));
     }
 
-    private SnapshotPiece.Builder piece(Snapshot of) {
+    private SnapshotPiece.Builder piece(OutgoingSnapshot of) {
         return SnapshotPiece.newBuilder()
                 .setSnapshotIndex(of.index())
                 .setNumber(piecesSent)

@@ -1,7 +1,6 @@
 package org.rouse.replication;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.ObjLongConsumer;
@@ -9,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Gap;
-import org.rouse.replication.proto.Piece;
 import org.rouse.replication.proto.PiecesHeld;
 import org.rouse.replication.proto.Progress;
 import org.rouse.replication.proto.Rest;
 import org.rouse.replication.proto.SnapshotPiece;
 import org.rouse.replication.store.GroupStore;
+import org.rouse.replication.store.IncomingSnapshot;
+import org.rouse.replication.store.SharedFile;
 import org.rouse.replication.store.Snapshot;
 
 /**
@@ -36,7 +36,7 @@ final class Follower {
     private final Raft raft;
     private final GroupStore store;
     private final ObjLongConsumer<Snapshot> installer;
-    private final List<Piece> pieces = new ArrayList<>();
+    private IncomingSnapshot incoming;
     private long snapshotIndex;
     private boolean saving;
     private long durableIndex;
@@ -60,6 +60,7 @@ final class Follower {
         this.store = store;
         this.installer = installer;
         raft = outbox.raft();
+        incoming = store.receive();
     }
 
     int term() {
@@ -129,13 +130,17 @@ final class Follower {
     }
 
     void agreesUpTo(long index) {
-        if (index >= snapshotIndex && !saving) {
-            pieces.clear();
+        if (index >= snapshotIndex && !saving && incoming.next() > 0) {
+            incoming = store.receive();
         }
         store.afterSync(() -> {
             durableIndex = Math.max(durableIndex, index);
             reportDue = true;
         });
+    }
+
+    Collection<SharedFile> filesInTransit() {
+        return incoming.files();
     }
 
     void piece(SnapshotPiece message) {
@@ -144,19 +149,19 @@ final class Follower {
                 return;
             }
             snapshotIndex = message.getSnapshotIndex();
-            pieces.clear();
+            incoming = store.receive();
         }
-        if (message.hasPiece() && message.getNumber() == pieces.size() && !saving) {
-            pieces.add(message.getPiece());
-            if (pieces.size() == pieces.get(0).getHeader().getPieces()) {
-                save(new Snapshot(List.copyOf(pieces)));
+        if (message.hasPiece() && message.getNumber() == incoming.next() && !saving) {
+            incoming.add(message.getPiece());
+            if (incoming.isWhole()) {
+                save(incoming.whole());
             }
         }
         report(Progress.newBuilder()
                 .setRewinds(message.getRewinds())
                 .setPieces(PiecesHeld.newBuilder()
-                        .setCount(pieces.size())
-                        .setMissed(message.getNumber() > pieces.size())));
+                        .setCount(incoming.acknowledged())
+                        .setMissed(message.getNumber() > incoming.next())));
     }
 
     /** Only a voter reminds: it makes the other hold back, so it must be able to stand in its place. */
@@ -184,7 +189,7 @@ final class Follower {
         saving = true;
         store.save(snapshot, file -> {
             saving = false;
-            pieces.clear();
+            incoming = store.receive();
             if (raft.term() == term
                     && snapshot.index() > raft.commitIndex()
                     && !snapshot.header().getLast().equals(raft.find(snapshot.index()))) {

@@ -34,7 +34,7 @@ final class GroupMember implements Member {
     private static final int MOST_DATED_TERMS = 1 << 25;
 
     private final Seat seat;
-    private final Machine machine;
+    private final ReplayingMachine machine;
     private final Halt halt;
     private final Runnable onStop;
     private final GroupStore store;
@@ -55,15 +55,15 @@ final class GroupMember implements Member {
     private MemberStatus ticked;
     private long complainAtUs;
 
-    GroupMember(Seat seat, Machine machine, NodeLog log, Halt halt, Runnable onStop) {
+    GroupMember(Seat seat, Machine machine, ReplayTurns turns, NodeLog log, Halt halt, Runnable onStop) {
         this.seat = seat;
-        this.machine = machine;
+        this.machine = new ReplayingMachine(seat.loop(), machine, turns, this::later);
         this.halt = halt;
         this.onStop = onStop;
         alert = () -> later(this::tick);
         inbox = new Inbox(seat.group());
         standIn = new StandIn(seat);
-        store = new GroupStore(seat.group(), log, this::later, seat::nowUs);
+        store = new GroupStore(seat.group(), log, this::later, seat::nowUs, () -> roles.filesInTransit());
         boot = new Boot(seat);
         StoredLog stored = store.open();
         roles = newRoles(stored);
@@ -71,6 +71,7 @@ final class GroupMember implements Member {
         ticked = status;
         later(() -> {
             roles.resume(stored.standing().getCommitIndex());
+            this.machine.diskIsRead(seat.outlook().isNeededAtOnce());
             seat.transport().listen(seat.mailbox(), seat.loop(), (from, bytes) -> step(() -> receive(from, bytes)));
             tickedUs = seat.nowUs();
             complainAtUs = tickedUs + COMPLAIN_US / 4;
@@ -105,7 +106,7 @@ final class GroupMember implements Member {
 
     @Override
     public boolean isUnderWay(long term) {
-        return term == term() && leader() != null && boot.hasRejoined();
+        return term == term() && leader() != null && boot.hasRejoined() && !machine.isBehind();
     }
 
     @Override
@@ -219,6 +220,7 @@ final class GroupMember implements Member {
                 seat.sentry().renewToken();
             }
             roles.close();
+            machine.close();
             if (remove) {
                 store.remove();
             }

@@ -30,6 +30,11 @@ public interface Outlook {
         return "";
     }
 
+    /** Whether somebody waits for this member's state after a start, so that its replay should not wait for others'. */
+    default boolean isNeededAtOnce() {
+        return false;
+    }
+
     /** Whether it is settled that these members founded the group, so that no others ever will. */
     default boolean isFoundedForGood(List<String> founders) {
         return false;

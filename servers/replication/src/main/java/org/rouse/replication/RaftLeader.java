@@ -13,6 +13,7 @@ import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Members;
 import org.rouse.replication.proto.Rejoined;
 import org.rouse.replication.store.GroupStore;
+import org.rouse.replication.store.SharedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * elected --its first record is applied--> serving --asked to--> handing over --time is up--> serving
+ * elected, with an heir --that has the log--> handing over        elected, with an heir --time is up--> serving
  * any --a later term, or no quorum heard--> gone
  * </pre>
  *
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class RaftLeader {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLeader.class);
     private static final long STALL_US = 300_000;
+    private static final long HEIR_AWAITED_US = 1_000_000;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
 
     private final Seat seat;
@@ -57,6 +60,8 @@ final class RaftLeader {
     private long handoverEndsUs;
     private boolean successorInvited;
     private boolean givingUp;
+    private String heir = "";
+    private long heirAwaitedUntilUs = Long.MIN_VALUE;
     private Haste haste = Haste.ONCE_COMMITTED;
 
     /** When a successor is invited to stand. */
@@ -92,6 +97,19 @@ final class RaftLeader {
     /** Once this is applied, so is every entry of earlier terms. */
     long openingIndex() {
         return openingIndex;
+    }
+
+    /**
+     * After a power cut one node has the newest log of most groups, and would have to serve them all with cold code. So it passes each
+     * on before the machine has been told, when that costs no take-over.
+     */
+    void keepFor(String preferred) {
+        heir = preferred;
+        heirAwaitedUntilUs = seat.nowUs() + HEIR_AWAITED_US;
+    }
+
+    boolean awaitsHeir() {
+        return seat.nowUs() < heirAwaitedUntilUs;
     }
 
     boolean isInOffice() {
@@ -142,6 +160,11 @@ final class RaftLeader {
             raft.append(entry);
         }
         feeds.values().forEach(Feed::send);
+        if (awaitsHeir()
+                && boot.hasRejoined()
+                && ready().size() >= Quorum.majority(raft.voters().size())) {
+            handOver(heir, Haste.ONCE_COMMITTED);
+        }
         inviteSuccessor();
         long lastIndex = raft.lastIndex();
         if (lastIndex > syncingIndex) {
@@ -158,6 +181,12 @@ final class RaftLeader {
         if (feed != null) {
             feed.heardBusy();
         }
+    }
+
+    List<SharedFile> filesInTransit() {
+        return feeds.values().stream()
+                .flatMap(feed -> feed.filesInTransit().stream())
+                .toList();
     }
 
     List<String> followers() {
@@ -324,7 +353,7 @@ final class RaftLeader {
         others.remove(seat.self());
         feeds.keySet().retainAll(others);
         announcedBoots.keySet().retainAll(others);
-        others.forEach(node -> feeds.computeIfAbsent(node, unused -> new Feed(node, outbox)));
+        others.forEach(node -> feeds.computeIfAbsent(node, unused -> new Feed(node, outbox, store)));
     }
 
     private void resign(String why) {

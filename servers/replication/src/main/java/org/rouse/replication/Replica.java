@@ -1,6 +1,5 @@
 package org.rouse.replication;
 
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +36,11 @@ public interface Replica {
 
         /**
          * Captures the state after the last applied entry. The result is asked for once, later and on another thread,
-         * so the dear part, which is encoding, does not hold up the loop. The chunks never change.
+         * so the dear part, which is encoding, does not hold up the loop.
          */
-        Supplier<List<byte[]>> snapshot();
+        Supplier<MachineImage> snapshot();
 
-        void restore(List<byte[]> snapshot);
+        void restore(MachineImage snapshot);
 
         /**
          * Follows the restore of a state that an operator's override left, if no entry has been applied to that since. So

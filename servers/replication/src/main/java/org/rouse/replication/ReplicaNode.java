@@ -25,6 +25,7 @@ public final class ReplicaNode {
     private final Halt halt;
     private final NodeLog log;
     private final Sentry sentry;
+    private final ReplayTurns replayTurns = new ReplayTurns();
     private final Set<String> running = new HashSet<>();
 
     /**
@@ -102,7 +103,7 @@ public final class ReplicaNode {
                 aides,
                 sentry,
                 outlook);
-        return new GroupMember(seat, machine, log, halt, () -> stopped(group));
+        return new GroupMember(seat, machine, replayTurns, log, halt, () -> stopped(group));
     }
 
     private synchronized void stopped(String group) {

@@ -1,6 +1,7 @@
 package org.rouse.replication;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.rouse.replication.proto.Members;
 import org.rouse.replication.proto.Progress;
 import org.rouse.replication.proto.SnapshotHeader;
 import org.rouse.replication.store.GroupStore;
+import org.rouse.replication.store.SharedFile;
 import org.rouse.replication.store.Snapshot;
 import org.rouse.replication.store.StoredLog;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ final class Roles {
 
     private final Seat seat;
     private final Boot boot;
-    private final Replica.Machine machine;
+    private final ReplayingMachine machine;
     private final GroupStore store;
     private final Applier applier;
     private final Raft raft;
@@ -42,7 +44,7 @@ final class Roles {
     Roles(
             Seat seat,
             Boot boot,
-            Replica.Machine machine,
+            ReplayingMachine machine,
             GroupStore store,
             StoredLog stored,
             StandIn standIn,
@@ -77,6 +79,10 @@ final class Roles {
 
     Raft raft() {
         return raft;
+    }
+
+    Collection<SharedFile> filesInTransit() {
+        return leader != null ? leader.filesInTransit() : follower != null ? follower.filesInTransit() : List.of();
     }
 
     long fence() {
@@ -193,6 +199,7 @@ final class Roles {
 
     void endStep() {
         checkOffice();
+        serveIfDue(raft.commitIndex());
         if (leader != null) {
             leader.send();
         } else if (follower != null) {
@@ -239,6 +246,8 @@ final class Roles {
             waitingFor = election.obstacle();
         } else if (!boot.hasRejoined() || (leader != null && !serving)) {
             waitingFor = "catching up, until the other members have committed its record";
+        } else if (machine.isBehind()) {
+            waitingFor = "replaying its log";
         }
         List<String> ready = serving && leader != null ? List.copyOf(leader.ready()) : List.of();
         return new MemberStatus(
@@ -256,7 +265,7 @@ final class Roles {
     private MemberStatus.Role role() {
         if (serving) {
             return MemberStatus.Role.LEADER;
-        } else if (!boot.hasRejoined()) {
+        } else if (!boot.hasRejoined() || machine.isBehind()) {
             return MemberStatus.Role.REJOINING;
         } else if (!raft.voters().contains(seat.self())) {
             return MemberStatus.Role.LEARNER;
@@ -281,7 +290,7 @@ final class Roles {
         replace.accept(store.replace(raft.standing(), snapshot, file));
     }
 
-    private void won(boolean recovering) {
+    private void won(boolean recovering, @Nullable String heir) {
         LOG.info(
                 "{}: {} leads term {}{}.",
                 seat.group(),
@@ -290,6 +299,9 @@ final class Roles {
                 recovering ? ", having compared logs with members that had just started" : "");
         follower = null;
         leader = new RaftLeader(outbox, store, election.patience(), recovering);
+        if (heir != null) {
+            leader.keepFor(heir);
+        }
         briefStandIn();
     }
 
@@ -314,7 +326,11 @@ final class Roles {
         if (serving && admitsAMember) {
             machine.followersChanged();
         }
-        if (leader != null && index == leader.openingIndex()) {
+        serveIfDue(index);
+    }
+
+    private void serveIfDue(long appliedIndex) {
+        if (leader != null && !serving && appliedIndex >= leader.openingIndex() && !leader.awaitsHeir()) {
             serving = true;
             machine.startedLeading(leader.term());
         }

@@ -23,6 +23,11 @@ public record Sizes(int pieceBytes, long snapshotAfterBytes, int snapshotEveryEn
         return new Sizes(pieceBytes, snapshotAfterBytes, Math.min(snapshotEveryEntries, 20_000), segmentBytes);
     }
 
+    /** How large a machine should let a shared file grow. Until then every snapshot carries it. */
+    public int sharedFileBytes() {
+        return (int) Math.min(1 << 20, snapshotAfterBytes / 8);
+    }
+
     int maxUncommittedEntries() {
         return snapshotEveryEntries / 10;
     }

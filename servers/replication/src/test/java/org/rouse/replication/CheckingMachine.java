@@ -1,17 +1,25 @@
 package org.rouse.replication;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.rouse.replication.store.SharedFile;
 
 /** Numbers its proposals within each term, and checks every promise of {@link Replica} against the history. */
 final class CheckingMachine implements Replica.Machine {
     private static final int HEAD_BYTES = 16;
+    private static final int ENTRIES_A_FILE = 25;
+    static final int FILES_KEPT = 12;
 
     private final String node;
     private final AppliedHistory history;
     private final int snapshotBytes;
+    private final ArrayDeque<SharedFile> files = new ArrayDeque<>();
     long leadingTerm;
     int count;
     int restores;
@@ -49,18 +57,29 @@ final class CheckingMachine implements Replica.Machine {
         lastNumber = number;
         digest = digest * 31 + Arrays.hashCode(entry);
         history.applied(node, count++, new AppliedHistory.Applied(index, term, digest));
+        if (count % ENTRIES_A_FILE == 0) {
+            files.add(SharedFile.of(file(count / ENTRIES_A_FILE)));
+            if (files.size() > FILES_KEPT) {
+                files.remove();
+            }
+            checkFiles();
+        }
     }
 
     @Override
-    public Supplier<List<byte[]>> snapshot() {
+    public Supplier<MachineImage> snapshot() {
         ByteBuffer head = ByteBuffer.allocate(28).putInt(count).putLong(digest);
         List<byte[]> chunks =
                 List.of(head.putLong(lastTerm).putLong(lastNumber).array(), new byte[0], filler(snapshotBytes, count));
-        return () -> chunks;
+        MachineImage image =
+                new MachineImage(chunks.stream().map(ByteString::copyFrom).toList(), List.copyOf(files));
+        return () -> image;
     }
 
     @Override
-    public void restore(List<byte[]> snapshot) {
+    public void restore(MachineImage image) {
+        List<byte[]> snapshot =
+                image.chunks().stream().map(ByteString::toByteArray).toList();
         history.require(leadingTerm == 0, node + " was restored while it led");
         ByteBuffer head = ByteBuffer.wrap(snapshot.get(0));
         restores++;
@@ -71,6 +90,33 @@ final class CheckingMachine implements Replica.Machine {
         history.require(
                 snapshot.size() == 3 && Arrays.equals(snapshot.get(2), filler(snapshotBytes, count)),
                 "a snapshot is garbled");
+        files.clear();
+        files.addAll(image.files());
+        checkFiles();
+    }
+
+    private void checkFiles() {
+        int number = count / ENTRIES_A_FILE;
+        history.require(files.size() == Math.min(number, FILES_KEPT), node + " has " + files.size() + " files");
+        number -= files.size();
+        for (SharedFile file : files) {
+            ByteString expected = file(++number);
+            int from = count * 37 % expected.size();
+            try {
+                history.require(
+                        file.read(0, from)
+                                .concat(file.read(from, file.sizeBytes() - from))
+                                .equals(expected),
+                        "file " + number + " is garbled at " + node);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+    }
+
+    /** Some take several blocks of the disk, and some are equal. */
+    private static ByteString file(int number) {
+        return ByteString.copyFrom(number % 5 == 0 ? filler(700, 0) : filler(number % 7 == 0 ? 9_000 : 600, number));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -126,13 +127,12 @@ class CommitBenchmark {
         }
 
         @Override
-        public Supplier<List<byte[]>> snapshot() {
-            List<byte[]> chunks = List.of(state);
-            return () -> chunks;
+        public Supplier<MachineImage> snapshot() {
+            return () -> MachineImage.of(List.of(UnsafeByteOperations.unsafeWrap(state)));
         }
 
         @Override
-        public void restore(List<byte[]> snapshot) {}
+        public void restore(MachineImage snapshot) {}
 
         @Override
         public void startedLeading(long newTerm) {

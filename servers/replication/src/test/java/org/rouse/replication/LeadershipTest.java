@@ -42,6 +42,22 @@ class LeadershipTest {
     }
 
     @Test
+    void aMemberThatLearnsLateOfTheLeadersDeathAnswersTheTrialThatItRefused() {
+        for (int seed = 0; seed < 20; seed++) {
+            SimulatedGroup cluster = SimulatedGroup.running(3, seed, SimulatedGroup.SMALL);
+            cluster.load(50 * MS, 2 * MS, 50);
+            Host old = cluster.leader();
+            cluster.cut(cluster.followers().get(seed % 2), old);
+            old.kill();
+            cluster.run(60 * MS);
+
+            cluster.reconnect();
+
+            cluster.await("a new leader", 20 * MS, () -> cluster.findLeader().isPresent());
+        }
+    }
+
+    @Test
     void aLeaderThatHearsNobodyStepsDownWithinASecond() {
         SimulatedGroup cluster = SimulatedGroup.running(5, 1, SimulatedGroup.SMALL);
         Host deaf = cluster.leader();

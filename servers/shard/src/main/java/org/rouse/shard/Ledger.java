@@ -1,5 +1,8 @@
 package org.rouse.shard;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.platform.Loop;
+import org.rouse.replication.MachineImage;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Decided;
@@ -35,7 +39,7 @@ final class Ledger implements ShardState.Listener {
     private final VisibilityReports visibility;
     private final Indexer indexer;
     private ShardState state = new ShardState();
-    private volatile KeyBook keys = new KeyBook();
+    private final KeyBook keys;
     private volatile int version = Release.FIRST_ROLLING_VERSION;
     private long steadyUs;
     private long wallUs;
@@ -46,6 +50,7 @@ final class Ledger implements ShardState.Listener {
     Ledger(String building, Loop loop, ShardHost host) {
         this.building = building;
         this.host = host;
+        keys = new KeyBook(host.keyPageBytes());
         recent = new RecentDecisions(loop);
         indexer = new Indexer(() -> state.shelves(), () -> host.heap().mostIndexes(), loop::after, bag -> {});
         visibility = new VisibilityReports(host);
@@ -118,7 +123,7 @@ final class Ledger implements ShardState.Listener {
         keys.forgetOld(steadyUs);
         host.heap().tuples().use(building, state.ownHeapBytes());
         host.heap().followed().use(building, state.copies().heapBytes());
-        host.heap().answers().use(building, keys.bytes());
+        host.heap().answers().use(building, keys.heapBytes());
         indexer.poll();
     }
 
@@ -173,21 +178,22 @@ final class Ledger implements ShardState.Listener {
         }
     }
 
-    Supplier<List<byte[]>> snapshot() {
+    Supplier<MachineImage> snapshot() {
         Plan plan = state.plan();
         Capture capture = new Capture(state);
-        List<byte[]> chunks = new ArrayList<>();
+        List<ByteString> chunks = new ArrayList<>();
         chunks.add(SnapshotHeader.newBuilder()
                 .setFormat(version)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .addAllUnreported(unreported.all())
                 .build()
-                .toByteArray());
-        chunks.addAll(keys.pages());
+                .toByteString());
+        MachineImage answers = version >= KeyBook.ON_DISK_SINCE_VERSION ? keys.image() : keys.imageWithoutFiles();
+        chunks.addAll(answers.chunks());
         return () -> {
-            chunks.addAll(1, List.of(plan.bytes(), capture.encode()));
-            return chunks;
+            chunks.addAll(1, List.of(unsafeWrap(plan.bytes()), unsafeWrap(capture.encode())));
+            return new MachineImage(chunks, answers.files());
         };
     }
 
@@ -198,7 +204,9 @@ final class Ledger implements ShardState.Listener {
                 keys.answers());
     }
 
-    void restore(List<byte[]> chunks) {
+    void restore(MachineImage image) {
+        List<byte[]> chunks =
+                image.chunks().stream().limit(3).map(ByteString::toByteArray).toList();
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
         reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
         clock.restore(header);
@@ -206,7 +214,7 @@ final class Ledger implements ShardState.Listener {
 
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
-        keys = KeyBook.restore(chunks.subList(3, chunks.size()));
+        keys.restore(new MachineImage(image.chunks().subList(3, image.chunks().size()), image.files()));
         keys.forgetOld(steadyUs);
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
         if (recorder != null) {

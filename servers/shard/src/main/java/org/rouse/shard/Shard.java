@@ -20,6 +20,7 @@ import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.TrendPage;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
+import org.rouse.replication.MachineImage;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.DecisionRun;
@@ -239,12 +240,12 @@ public final class Shard implements Replica.Machine {
     }
 
     @Override
-    public Supplier<List<byte[]>> snapshot() {
+    public Supplier<MachineImage> snapshot() {
         return ledger.snapshot();
     }
 
     @Override
-    public void restore(List<byte[]> snapshot) {
+    public void restore(MachineImage snapshot) {
         overridden = false;
         ledger.restore(snapshot);
     }

@@ -10,6 +10,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.replication.Sizes;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
@@ -21,6 +22,20 @@ public interface ShardHost {
     List<String> members(String building);
 
     Heap heap();
+
+    default int keyPageBytes() {
+        return Sizes.DEFAULT.sharedFileBytes();
+    }
+
+    /** Whether no disk that holds the building is known to be short of space. Any thread may ask. */
+    default boolean hasDiskRoom(String building) {
+        return true;
+    }
+
+    /** Runs a short task that waits for the disk, off the loops. Any thread may call. */
+    default void readDisk(Runnable task) {
+        task.run();
+    }
 
     /** The tokens in this node's copy of the directory. Any thread may ask. */
     default TokenRoll tokens() {

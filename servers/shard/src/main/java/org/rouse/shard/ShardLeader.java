@@ -143,7 +143,7 @@ final class ShardLeader {
         healthBag = new HealthBag(tenure, cells, participant, watermarks, controls::bagChanged);
 
         warrants = new Warrants(tenure, host);
-        submissions = new Submissions(tenure, home, warrants, ledger::keys);
+        submissions = new Submissions(tenure, home, warrants, ledger.keys(), host::hasDiskRoom, host::readDisk);
         pages = new StorePages(
                 tenure, peers, submissions::answers, key -> ledger.keys().find(key) != null);
         mender = new Mender(tenure, cells, healthBag, pages, this::heardInPause);

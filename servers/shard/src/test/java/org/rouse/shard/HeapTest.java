@@ -110,7 +110,7 @@ class HeapTest {
         campus.log("a").electAnother();
         campus.pass(100);
 
-        byte[] image = campus.log("a").shard().snapshot().get().get(2);
+        byte[] image = campus.log("a").shard().snapshot().get().chunks().get(2).toByteArray();
         assertThat(image.length).isBetween(3 << 20, (4 << 20) + 50_000);
         assertThat(campus.outcomes("r")).isEmpty();
         campus.cutOff.clear();

@@ -157,7 +157,13 @@ class LargeFeedTest {
     private List<EntryData> entries(String building) {
         return Ledger.parse(
                         StateImage.parser(),
-                        campus.log(building).shard().snapshot().get().get(2))
+                        campus.log(building)
+                                .shard()
+                                .snapshot()
+                                .get()
+                                .chunks()
+                                .get(2)
+                                .toByteArray())
                 .getBagsList()
                 .stream()
                 .filter(bag -> bag.getName().equals("b/store"))

@@ -46,7 +46,7 @@ public final class Rehearsal {
             "pause b --why rehearsal",
             "resume --yes");
 
-    private static final Map<String, String> SITE = Map.of(
+    static final Map<String, String> SITE = Map.of(
             "gateways.csv", "gateway\nb/gw\n",
             "devices.csv", "device,gateway,wake_period_s,on_demand\nb/fan,b/gw,5,yes\nb/air,b/gw,5,yes\n",
             "points.csv", """
@@ -97,15 +97,19 @@ public final class Rehearsal {
             run(cluster, "restore", backup, "--yes");
         } finally {
             server.stop(0);
-            try (Stream<Path> written = Files.walk(folder)) {
-                for (Path path : written.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
+            delete(folder);
+        }
+    }
+
+    static void delete(Path folder) throws IOException {
+        try (Stream<Path> written = Files.walk(folder)) {
+            for (Path path : written.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
             }
         }
     }
 
-    private static void run(List<String> options, String... words) {
+    static void run(List<String> options, String... words) {
         StringWriter said = new StringWriter();
         PrintWriter out = new PrintWriter(said);
         if (Main.run(out, out, Stream.concat(Stream.of(words), options.stream()).toArray(String[]::new)) != Exit.FINE) {

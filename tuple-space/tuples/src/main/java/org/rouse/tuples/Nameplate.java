@@ -34,6 +34,12 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
     public static final int BOARD_POINTS = 32;
 
+    private static final List<BigInteger> PERMUTATIONS = IntStream.rangeClosed(0, BOARD_POINTS)
+            .mapToObj(count -> IntStream.rangeClosed(1, count)
+                    .mapToObj(BigInteger::valueOf)
+                    .reduce(BigInteger.ONE, BigInteger::multiply))
+            .toList();
+
     private static final int SETTINGS_BITS = 16;
     private static final int SETTINGS_MASK = (1 << SETTINGS_BITS) - 1;
 
@@ -111,9 +117,7 @@ public record Nameplate(int points, int settings, BigInteger order) {
     }
 
     private static BigInteger permutations(int count) {
-        return IntStream.rangeClosed(1, Math.min(count, BOARD_POINTS))
-                .mapToObj(BigInteger::valueOf)
-                .reduce(BigInteger.ONE, BigInteger::multiply);
+        return PERMUTATIONS.get(Math.min(count, BOARD_POINTS));
     }
 
     /** For each of the device's indexes, the place in {@code names} of its point. They are the names of its points. */

@@ -48,6 +48,7 @@ final class Groups {
         private List<Group> named = List.of();
         private List<Group> joined = List.of();
         private int knownRevision = UNKNOWN;
+        private boolean acts;
         private boolean inCrowd;
         private int turn = UNKNOWN;
 
@@ -60,7 +61,15 @@ final class Groups {
         void update() {
             DeviceSpec former = spec;
             spec = contact.peer.spec();
-            if (spec == former || spec.equals(former)) {
+            if (spec == former) {
+                return;
+            }
+            // Comparing whole specs would take half of the time that a new leader's roster does.
+            boolean acted = acts;
+            acts = contact.peer.has(PointSpec.Role.ACTUATOR);
+            if (acts == acted
+                    && spec.getOnDemand() == former.getOnDemand()
+                    && spec.getGroupsList().equals(former.getGroupsList())) {
                 return;
             }
             revision++;

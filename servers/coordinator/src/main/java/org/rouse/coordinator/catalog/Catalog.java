@@ -22,6 +22,7 @@ import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.platform.Loop;
+import org.rouse.replication.MachineImage;
 import org.rouse.replication.Replica;
 import org.rouse.replication.StoredCopy;
 import org.rouse.shard.recording.AuditRecorder;
@@ -98,17 +99,16 @@ public final class Catalog implements ReplicatedService {
     }
 
     @Override
-    public Supplier<List<byte[]>> snapshot() {
+    public Supplier<MachineImage> snapshot() {
         var captured = state.snapshot();
         audit.reached(0, snapshotIndex, 0);
-        return audit.before(() -> List.of(captured.toByteArray()));
+        return audit.before(() -> MachineImage.of(List.of(captured.toByteString())));
     }
 
     @Override
-    public void restore(List<byte[]> snapshot) {
+    public void restore(MachineImage snapshot) {
         try {
-            CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(
-                    snapshot.stream().map(ByteString::copyFrom).toList()));
+            CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(snapshot.chunks()));
             host.release().requireReadable(image.getFormat(), "the catalog");
             state = new CatalogState(image);
             audit.startAt(0, snapshotIndex, 0, () -> recorder.recall(state::actions));

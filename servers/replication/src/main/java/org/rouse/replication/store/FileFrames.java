@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * of its place in the file, and the payload. With the place in it, a payload that looks like a frame is not one.
  */
 record FileFrames(List<ByteBuffer> payloads, int soundBytes) {
-    private static final int HEADER_BYTES = 12;
+    static final int HEADER_BYTES = 12;
 
     /** Adds a frame that will stand at {@code offset}, and returns the offset after it. */
     static long add(List<ByteBuffer> out, long offset, byte[] payload) {
@@ -30,20 +30,33 @@ record FileFrames(List<ByteBuffer> payloads, int soundBytes) {
         ByteBuffer file = ByteBuffer.wrap(bytes);
         List<ByteBuffer> payloads = new ArrayList<>();
         int offset = 0;
-        while (isSound(file, offset)) {
+        while (isSound(file, offset, 0)) {
             int length = file.getInt(offset);
             payloads.add(file.slice(offset + HEADER_BYTES, length));
             offset += HEADER_BYTES + length;
         }
         for (int later = offset + 1; later < bytes.length; later++) {
-            if (isSound(file, later)) {
+            if (isSound(file, later, 0)) {
                 throw new IOException(name + " has a corrupt record at byte " + offset);
             }
         }
         return new FileFrames(payloads, offset);
     }
 
-    private static boolean isSound(ByteBuffer file, int offset) {
+    /** The payloads of whole frames that were read from {@code start} in a file, which must all be sound. */
+    static List<ByteBuffer> readPart(String name, byte[] bytes, long start) throws IOException {
+        ByteBuffer part = ByteBuffer.wrap(bytes);
+        List<ByteBuffer> payloads = new ArrayList<>();
+        for (int offset = 0; offset < bytes.length; offset += HEADER_BYTES + part.getInt(offset)) {
+            if (!isSound(part, offset, start)) {
+                throw new IOException(name + " has a corrupt record at byte " + (start + offset));
+            }
+            payloads.add(part.slice(offset + HEADER_BYTES, part.getInt(offset)));
+        }
+        return payloads;
+    }
+
+    private static boolean isSound(ByteBuffer file, int offset, long start) {
         int room = file.limit() - offset - HEADER_BYTES;
         if (room < 0) {
             return false;
@@ -52,7 +65,7 @@ record FileFrames(List<ByteBuffer> payloads, int soundBytes) {
         int checksum = file.getInt(offset + 4);
         return length > 0
                 && length <= room
-                && file.getInt(offset + 8) == headerChecksum(offset, length, checksum)
+                && file.getInt(offset + 8) == headerChecksum(start + offset, length, checksum)
                 && checksum == checksum(file.slice(offset + HEADER_BYTES, length));
     }
 

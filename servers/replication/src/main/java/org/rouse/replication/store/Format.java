@@ -7,10 +7,13 @@ import java.util.List;
 enum Format {
     SEGMENT("log-"),
     SNAPSHOT("snapshot-"),
+    SHARED("shared-"),
     /** Empty. It says that the segment with its number was begun, which no earlier segment can. */
     NEWEST("newest-");
 
     static final int VERSION = 1;
+    /** The version of a snapshot that names shared files. */
+    static final int SHARING_VERSION = 2;
 
     private final String prefix;
 
@@ -30,10 +33,11 @@ enum Format {
                 .toList();
     }
 
-    static void checkVersion(String file, int version) throws IOException {
-        if (version != VERSION) {
-            throw new IOException(file + " has format version " + version + " and this release reads only " + VERSION
-                    + ", so it needs the release that wrote it");
+    void checkVersion(String file, int version) throws IOException {
+        int newest = this == SNAPSHOT ? SHARING_VERSION : VERSION;
+        if (version < VERSION || version > newest) {
+            throw new IOException(file + " has format version " + version + " and this release reads only up to "
+                    + newest + ", so it needs the release that wrote it");
         }
     }
 }

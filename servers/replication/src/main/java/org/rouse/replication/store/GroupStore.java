@@ -2,12 +2,12 @@ package org.rouse.replication.store;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +39,14 @@ public final class GroupStore {
     private boolean compacting;
     private @Nullable Snapshot latestOwn;
     private int replacements;
+    private final GroupFiles files;
+    /** The snapshot that the last base names, synced or not. */
+    private long baseFile;
 
-    public GroupStore(String group, NodeLog log, Executor loop, LongSupplier nowUs) {
+    /** {@code inTransit} gives the files of the snapshots that the member is sending or being sent. */
+    public GroupStore(
+            String group, NodeLog log, Executor loop, LongSupplier nowUs, Supplier<Collection<SharedFile>> inTransit) {
+        files = new GroupFiles(log.files(), loop, inTransit);
         this.nowUs = nowUs;
         this.group = group;
         this.log = log;
@@ -56,7 +62,12 @@ public final class GroupStore {
         firstUnwrittenIndex = base.getFirstIndex() + base.getEntriesCount();
         // An earlier member of this process may have left changes that are not yet synced.
         changed = true;
-        return log.read(group);
+        StoredLog stored = log.read(group);
+        baseFile = base.getSnapshotFile();
+        if (stored.snapshot() != null) {
+            files.found(baseFile, stored.snapshot());
+        }
+        return stored;
     }
 
     public void append(Entry entry) {
@@ -106,10 +117,10 @@ public final class GroupStore {
         }
     }
 
-    /** Goes on in a step of the member, where a failure of the encoding halts the node like any other. */
-    public void encode(Supplier<Snapshot> captured, Executor background, Consumer<Snapshot> encoded) {
-        CompletableFuture<Snapshot> work = CompletableFuture.supplyAsync(captured, background);
-        var unused = work.whenComplete((snapshot, failure) -> loop.execute(() -> encoded.accept(work.join())));
+    /** Goes on in a step of the member, where a failure of the task halts the node like any other. */
+    public <T> void inBackground(Supplier<T> task, Executor background, Consumer<T> then) {
+        CompletableFuture<T> work = CompletableFuture.supplyAsync(task, background);
+        var unused = work.whenComplete((result, failure) -> loop.execute(() -> then.accept(work.join())));
     }
 
     /** Saves this member's own snapshot in the background, then drops the entries that it covers. */
@@ -122,9 +133,10 @@ public final class GroupStore {
         latestOwn = null;
         int replacementsBefore = replacements;
         // It goes behind what the machine has written beside the log, which these entries could no longer bring back.
-        save(snapshot, number -> Disk.Lane.BULK, file -> {
+        files.save(snapshot, number -> Disk.Lane.BULK, file -> {
             if (replacements == replacementsBefore) {
                 write(log.baseAfter(group, snapshot.index(), file).toBuilder());
+                rebased(file);
             } else {
                 discard(file);
             }
@@ -137,15 +149,16 @@ public final class GroupStore {
 
     /** Writes a file that is to replace the whole log, for {@link #replace} or {@link #discard}. */
     public void save(Snapshot snapshot, LongConsumer saved) {
-        save(snapshot, Disk.Lane::incoming, saved);
+        files.save(snapshot, Disk.Lane::incoming, saved);
     }
 
-    private void save(Snapshot snapshot, LongFunction<Disk.Lane> laneByNumber, LongConsumer saved) {
-        log.files().write(snapshot, laneByNumber, file -> loop.execute(() -> saved.accept(file)));
+    public IncomingSnapshot receive() {
+        return new IncomingSnapshot(files);
     }
 
     public void discard(long file) {
         log.files().delete(Format.SNAPSHOT, file);
+        files.release(file);
     }
 
     /** Puts a saved snapshot, or nothing, in place of all that the member held. */
@@ -161,11 +174,18 @@ public final class GroupStore {
                 .setSnapshotFile(file)
                 .setFirstIndex(firstUnwrittenIndex));
         changed = false;
+        rebased(file);
         return stored;
     }
 
     public void remove() {
-        log.remove(group);
+        log.remove(group, files.deletionOfAll());
+    }
+
+    private void rebased(long file) {
+        long former = baseFile;
+        baseFile = file;
+        afterSync(() -> files.release(former));
     }
 
     private void write(Change.Builder change) {

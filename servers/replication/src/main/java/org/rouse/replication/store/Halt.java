@@ -24,6 +24,16 @@ public final class Halt {
         }
     }
 
+    Disk.Done unlessFailed(Disk disk, Runnable then) {
+        return failure -> {
+            if (failure == null) {
+                then.run();
+            } else {
+                cannotWrite(disk, failure);
+            }
+        };
+    }
+
     void cannotWrite(Disk disk, IOException failure) {
         because("Cannot write to " + disk + " (" + failure.getMessage() + "). This node has stopped, and promised"
                 + " nothing that it had not written. Free some space or replace the disk, then start it again.");

@@ -61,7 +61,7 @@ final class LogContents {
             return;
         }
         SegmentHeader header = SegmentHeader.parseFrom(payloads.get(0));
-        Format.checkVersion(file, header.getVersion());
+        Format.SEGMENT.checkVersion(file, header.getVersion());
         if (end.getPreviousSegment() != 0 && !header.equals(end.build())) {
             throw new IOException(Format.SEGMENT.file(header.getPreviousSegment()) + " has a corrupt or missing end");
         }

@@ -72,14 +72,14 @@ public final class NodeLog {
         return new StoredLog(base.getStanding(), readSnapshot(base.getSnapshotFile()), base.getEntriesList());
     }
 
-    void remove(String group) {
+    void remove(String group, Runnable durable) {
         write(
                 Change.newBuilder()
                         .setGroup(LEFT + group)
                         .setKind(Change.Kind.BASE)
                         .build(),
                 () -> {});
-        write(Change.newBuilder().setGroup(group).setKind(Change.Kind.REMOVAL).build(), () -> {});
+        write(Change.newBuilder().setGroup(group).setKind(Change.Kind.REMOVAL).build(), durable);
     }
 
     SnapshotFiles files() {

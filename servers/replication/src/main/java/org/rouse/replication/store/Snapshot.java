@@ -6,10 +6,11 @@ import java.util.List;
 import org.rouse.replication.proto.Piece;
 import org.rouse.replication.proto.SnapshotHeader;
 
-/** A group's state at one index, cut into pieces small enough to send. The first piece is the header. */
-public record Snapshot(List<Piece> pieces) {
+/** A group's state at one index, cut into pieces small enough to send. The first piece is the header, which names the files. */
+public record Snapshot(List<Piece> pieces, List<SharedFile> files) {
     /** Shares the chunks' bytes. */
-    public static Snapshot of(SnapshotHeader.Builder header, List<ByteString> chunks, int pieceBytes) {
+    public static Snapshot of(
+            SnapshotHeader.Builder header, List<ByteString> chunks, List<SharedFile> files, int pieceBytes) {
         List<Piece> pieces = new ArrayList<>();
         for (ByteString chunk : chunks) {
             int from = 0;
@@ -22,9 +23,16 @@ public record Snapshot(List<Piece> pieces) {
                 from = to;
             } while (from < chunk.size());
         }
-        header.setVersion(Format.VERSION).setPieces(pieces.size() + 1);
+        for (SharedFile file : files) {
+            header.addSharedBuilder()
+                    .setDigest(file.digest())
+                    .setSizeBytes(file.sizeBytes())
+                    .setPieces(file.sizeBytes() / pieceBytes + 1);
+        }
+        header.setVersion(files.isEmpty() ? Format.VERSION : Format.SHARING_VERSION)
+                .setPieces(pieces.size() + 1);
         pieces.add(0, Piece.newBuilder().setHeader(header).build());
-        return new Snapshot(pieces);
+        return new Snapshot(pieces, files);
     }
 
     public SnapshotHeader header() {

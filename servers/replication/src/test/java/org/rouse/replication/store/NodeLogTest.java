@@ -34,9 +34,9 @@ class NodeLogTest {
 
     @Test
     void aTornTailIsIgnoredAtEveryLaterStart() {
-        new GroupStore("a", open(), clock::execute, clock::nowUs).open();
+        new GroupStore("a", open(), clock::execute, clock::nowUs, List::of).open();
         disk.append(Lane.LOG, Format.SEGMENT.file(1), List.of(ByteBuffer.allocate(4096)), failure -> {});
-        new GroupStore("b", open(), clock::execute, clock::nowUs).open();
+        new GroupStore("b", open(), clock::execute, clock::nowUs, List::of).open();
         assertThat(open().groups()).containsExactly("a", "b");
         assertThat(fatals).isEmpty();
     }
@@ -55,7 +55,8 @@ class NodeLogTest {
 
     @Test
     void aSegmentMissingFromTheMiddleStopsTheNode() {
-        List.of("a", "b", "c").forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs).open());
+        List.of("a", "b", "c")
+                .forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs, List::of).open());
         disk.delete(Lane.LOG, Format.SEGMENT.file(2), failure -> {});
         open();
         assertThat(fatals).singleElement().asString().contains("log-000000000002 has a corrupt or missing end");
@@ -63,7 +64,8 @@ class NodeLogTest {
 
     @Test
     void aMissingNewestSegmentStopsTheNode() {
-        List.of("a", "b").forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs).open());
+        List.of("a", "b")
+                .forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs, List::of).open());
         clock.advance(100_000);
         disk.delete(Lane.LOG, Format.SEGMENT.file(2), failure -> {});
         open();
@@ -88,11 +90,11 @@ class NodeLogTest {
     @Test
     void whatIsReadAfterAFailedSyncSurvivesALaterPowerCut() {
         disk.failNextSync();
-        new GroupStore("a", open(), clock::execute, clock::nowUs).open();
+        new GroupStore("a", open(), clock::execute, clock::nowUs, List::of).open();
         NodeLog restarted = open();
         assertThat(fatals).singleElement().asString().contains("Input/output error");
         assertThat(restarted.groups()).containsExactly("a");
-        new GroupStore("b", restarted, clock::execute, clock::nowUs).open();
+        new GroupStore("b", restarted, clock::execute, clock::nowUs, List::of).open();
         clock.advance(100_000);
 
         disk.crash();

@@ -1,7 +1,7 @@
 package org.rouse.shard.clients;
 
 import java.util.ArrayDeque;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.shard.leading.Tenure;
@@ -13,11 +13,16 @@ import org.rouse.shard.state.KeyBook;
  * keys can overfill their room. That is why {@code safety} has a room of its own, and not the last part of theirs.
  */
 final class KeyRoom {
+    private static final long MOST_BYTES = 4L << 30;
+    /** While every snapshot carries the answers, or a disk is short of space. */
+    private static final long MOST_CRAMPED_BYTES = 256L << 20;
+
     private static final long MOST_SAFETY_BYTES = 16L << 20;
     private static final int PARTS_OF_A_SHARE = 8;
 
     private final Tenure tenure;
-    private final Supplier<KeyBook> keys;
+    private final KeyBook keys;
+    private final Predicate<String> hasDiskRoom;
     /** The {@code safety} answers of this leader that the key book still has, oldest first. */
     private final ArrayDeque<Kept> safety = new ArrayDeque<>();
 
@@ -25,16 +30,16 @@ final class KeyRoom {
 
     private record Kept(long steadyUs, int bytes) {}
 
-    KeyRoom(Tenure tenure, Supplier<KeyBook> keys) {
+    KeyRoom(Tenure tenure, KeyBook keys, Predicate<String> hasDiskRoom) {
+        this.hasDiskRoom = hasDiskRoom;
         this.tenure = tenure;
         this.keys = keys;
     }
 
     boolean admits(Urgency urgency) {
-        KeyBook book = keys.get();
         Allowance answers = tenure.heap().answers();
-        if (!book.isFull()
-                && answers.permits(tenure.building(), book.bytes())
+        if (keys.bytes() < mostBytes()
+                && answers.permits(tenure.building(), keys.heapBytes())
                 && tenure.log().hasRoom()) {
             return true;
         }
@@ -49,6 +54,12 @@ final class KeyRoom {
             safety.add(new Kept(tenure.steadyUs(), decision.getSerializedSize()));
             safetyBytes += decision.getSerializedSize();
         }
+    }
+
+    private long mostBytes() {
+        return tenure.clusterVersion() >= KeyBook.ON_DISK_SINCE_VERSION && hasDiskRoom.test(tenure.building())
+                ? MOST_BYTES
+                : MOST_CRAMPED_BYTES;
     }
 
     private void forgetOld() {

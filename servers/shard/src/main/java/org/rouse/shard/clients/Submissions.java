@@ -2,6 +2,7 @@ package org.rouse.shard.clients;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -10,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
@@ -55,11 +58,13 @@ public final class Submissions {
     private static final long LONGEST_DRAIN_US = 3_000_000;
     private static final long DRAIN_POLL_US = 50_000;
     private static final int MOST_WAITING_ON_A_KEY = 16;
+    private static final int MOST_WAITING_FOR_THE_DISK = 1_024;
 
     private final Tenure tenure;
     private final Home home;
     private final Warrants warrants;
-    private final Supplier<KeyBook> keys;
+    private final KeyBook keys;
+    private final Executor diskReader;
     private final KeyRoom room;
     private final Map<String, Running> running = new LinkedHashMap<>();
 
@@ -68,17 +73,25 @@ public final class Submissions {
     /** The answers that are in the log, and may not be in the key book yet. */
     private final Map<String, Decided> uncommitted = new LinkedHashMap<>();
 
+    private int waitingForTheDisk;
     private long drainingSinceUs;
     private long drainingUntilUs = Long.MIN_VALUE;
 
     private record Running(long linesHash, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
 
-    public Submissions(Tenure tenure, Home home, Warrants warrants, Supplier<KeyBook> keys) {
+    public Submissions(
+            Tenure tenure,
+            Home home,
+            Warrants warrants,
+            KeyBook keys,
+            Predicate<String> hasDiskRoom,
+            Executor diskReader) {
+        this.diskReader = diskReader;
         this.warrants = warrants;
         this.tenure = tenure;
         this.home = home;
         this.keys = keys;
-        room = new KeyRoom(tenure, keys);
+        room = new KeyRoom(tenure, keys, hasDiskRoom);
     }
 
     public void submit(Submit submit, Warrant warrant, Consumer<ShardReply> reply) {
@@ -89,9 +102,44 @@ public final class Submissions {
                     .build());
             return;
         }
+        recall(key, 0, reply, known -> answerOrStart(submit, known, warrant, reply));
+    }
+
+    /**
+     * Gives the key's answer, or null if the key is running or unknown at that very moment. A key may begin and end while the disk is
+     * read, so a search that finds nothing there is followed by one of the answers that have come since.
+     */
+    private void recall(String key, long from, Consumer<ShardReply> reply, Consumer<@Nullable Decided> then) {
+        KeyBook.Search search = running.containsKey(key) ? null : keys.search(key, from);
+        if (search == null || !search.readsDisk()) {
+            then.accept(search == null ? null : search.answer());
+        } else if (waitingForTheDisk >= MOST_WAITING_FOR_THE_DISK) {
+            reply.accept(Replies.unavailable("too many requests are waiting for the disk of " + tenure.building()));
+        } else {
+            waitingForTheDisk++;
+            diskReader.execute(() -> {
+                try {
+                    Decided known = search.answer();
+                    afterTheDisk(
+                            known != null ? () -> then.accept(known) : () -> recall(key, search.end(), reply, then));
+                } catch (UncheckedIOException failure) {
+                    afterTheDisk(() -> reply.accept(Replies.unavailable("the key's answer cannot be read; ask again")));
+                }
+            });
+        }
+    }
+
+    private void afterTheDisk(Runnable task) {
+        tenure.loop().execute(() -> tenure.agenda().run(() -> {
+            waitingForTheDisk--;
+            task.run();
+        }));
+    }
+
+    private void answerOrStart(Submit submit, @Nullable Decided known, Warrant warrant, Consumer<ShardReply> reply) {
+        String key = submit.getKey();
         long linesHash = Hashes.of(submit.getLines());
-        Running under = running.get(key);
-        Decided known = under == null ? keys.get().find(key) : null;
+        Running under = known == null ? running.get(key) : null;
         if (under != null ? under.linesHash != linesHash : known != null && known.getLinesHash() != linesHash) {
             reply.accept(ShardReply.newBuilder()
                     .setKeyReused("the key was used before with other lines; choose a new one")
@@ -133,7 +181,7 @@ public final class Submissions {
     /** For a backup: the answer for every key that has been decided by this moment. One may come twice. */
     public List<Iterator<Decided>> answers() {
         return List.of(
-                keys.get().answersSince(tenure.steadyUs() - KeyBook.KEPT_US),
+                keys.answersSince(tenure.steadyUs() - KeyBook.KEPT_US),
                 List.copyOf(uncommitted.values()).iterator());
     }
 
@@ -158,7 +206,10 @@ public final class Submissions {
     }
 
     public void lookUp(String key, Consumer<ShardReply> reply) {
-        Decided known = keys.get().find(key);
+        recall(key, 0, reply, known -> tell(key, known, reply));
+    }
+
+    private void tell(String key, @Nullable Decided known, Consumer<ShardReply> reply) {
         if (known != null) {
             repeat(known.getDecision(), reply);
         } else if (running.containsKey(key)) {

@@ -1,225 +1,251 @@
 package org.rouse.shard.state;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.replication.MachineImage;
+import org.rouse.replication.store.SharedFile;
 import org.rouse.shard.proto.Decided;
 
 /**
- * The answers to clients' keys. They are appended to pages that never change once full, so a snapshot shares the pages
- * instead of copying them and the garbage collector sees a few large arrays instead of millions of objects.
+ * The answers to clients' keys. They are appended to a {@link KeyPage}, which becomes a {@link SharedFile} once it is full or its minute
+ * is over, and leaves the heap with the next snapshot. Only the {@link KeyIndex} stays, so a new key reads no disk.
  *
- * <p>A page is a run of (time: 8 bytes, key's hash: 8, length: 4, a {@link Decided}).
+ * <p>The log's loop changes the book, and any thread may search it. Replicas end their pages at the same answers, so a member that
+ * is sent a snapshot already has most of its files. Nothing else rests on that.
  */
 public final class KeyBook {
     public static final long KEPT_US = Duration.ofMinutes(11).toNanos() / 1000;
-    private static final int PAGE_BYTES = 256 * 1024;
-    private static final long MOST_BYTES = 256L << 20;
-    private static final int HEADER_BYTES = 20;
+    public static final int ON_DISK_SINCE_VERSION = 4;
 
-    private final List<Page> pages = new ArrayList<>();
-    private long firstPage = 1;
-    /** Open addressing. A place is a page's number and an offset; zero is free, and one in a dropped page is dead. */
-    private long[] places = new long[16];
+    private static final long PAGE_US = 60_000_000;
 
-    private int[] hashes = new int[16];
-    private int used;
-    private long keptBytes;
+    private final int pageBytes;
+    private final KeyIndex index = new KeyIndex();
+    /** By the number of each one's first answer. */
+    private final TreeMap<Long, KeyPage> pages = new TreeMap<>();
 
-    /** Older answers are forgotten, though their pages may stay. Replicas cut their pages at different places. */
-    private long oldestUs = Long.MIN_VALUE;
+    private KeyPage.Draft draft = new KeyPage.Draft();
+    private long sealedBytes;
+    /** Older answers are forgotten, though their pages may stay. */
+    private volatile long oldestUs = Long.MIN_VALUE;
 
-    private static final class Page {
-        byte[] array;
-        ByteBuffer bytes;
-        long newestUs;
+    /** The answers that might have been one key's at one moment, newest first. Any thread may read them. */
+    public final class Search {
+        private final String key;
+        private final long end = index.end();
+        private final long sinceUs = oldestUs;
+        private final List<Supplier<@Nullable KeyRecord>> candidates = new ArrayList<>(0);
+        private boolean readsDisk;
 
-        Page(byte[] array) {
-            this.array = array;
-            this.bytes = ByteBuffer.wrap(array);
+        private Search(String key) {
+            this.key = key;
         }
 
-        byte[] filled() {
-            return bytes.hasRemaining() ? Arrays.copyOf(array, bytes.position()) : array;
+        public boolean readsDisk() {
+            return readsDisk;
         }
 
-        void seal() {
-            array = filled();
-            bytes = ByteBuffer.wrap(array).position(array.length);
+        /** Where a later search may begin, if this one finds nothing. */
+        public long end() {
+            return end;
         }
-    }
 
-    /** A full book takes no new keys until old ones have been kept long enough. */
-    public synchronized boolean isFull() {
-        return keptBytes >= MOST_BYTES;
-    }
-
-    public synchronized long bytes() {
-        return keptBytes;
-    }
-
-    /** The key's newest answer, unless that is forgotten. */
-    public synchronized @Nullable Decided find(String key) {
-        int hash = (int) Hashes.of(key);
-        Decided newest = null;
-        long newestPlace = 0;
-        for (int slot = hash & (places.length - 1); places[slot] != 0; slot = (slot + 1) & (places.length - 1)) {
-            long place = places[slot];
-            if (hashes[slot] == hash
-                    && place > newestPlace
-                    && isLive(place)
-                    && page(place).bytes.getLong((int) place) >= oldestUs) {
-                Decided decided = read(place);
-                if (decided.getDecision().getKey().equals(key)) {
-                    newest = decided;
-                    newestPlace = place;
+        /** The key's newest answer, unless that is forgotten. It throws {@link UncheckedIOException} if it cannot tell. */
+        public @Nullable Decided answer() {
+            for (Supplier<@Nullable KeyRecord> candidate : candidates) {
+                KeyRecord record = candidate.get();
+                Decided answer = record == null || record.steadyUs() < sinceUs ? null : record.answer();
+                if (answer != null && answer.getDecision().getKey().equals(key)) {
+                    return answer;
                 }
             }
+            return null;
         }
-        return newest;
+    }
+
+    private interface PageRead<T> {
+        T read() throws IOException;
+    }
+
+    public KeyBook(int pageBytes) {
+        this.pageBytes = pageBytes;
+    }
+
+    /** In the heap and on disk. */
+    public synchronized long bytes() {
+        return sealedBytes + draft.sizeBytes();
+    }
+
+    public synchronized long heapBytes() {
+        long bytes = index.size() * KeyIndex.BYTES_A_KEY + draft.sizeBytes();
+        // Pages are written oldest first.
+        for (KeyPage page : pages.descendingMap().values()) {
+            if (!page.file().isInHeap()) {
+                break;
+            }
+            bytes += page.file().sizeBytes();
+        }
+        return bytes;
+    }
+
+    /** The key's newest answer, unless that is forgotten. It blocks if the answer is on disk. */
+    public @Nullable Decided find(String key) {
+        return search(key, 0).answer();
+    }
+
+    /** Among the answers that were added since an earlier search's {@link Search#end}, or among all if that is zero. */
+    public synchronized Search search(String key, long from) {
+        Search search = new Search(key);
+        for (long number : index.candidates(KeyIndex.shorten(Hashes.of(key)))) {
+            if (number >= Math.max(from, draftsFirst())) {
+                KeyRecord record = draft.read((int) (number - draftsFirst()));
+                search.candidates.add(0, () -> record);
+            } else if (number >= from) {
+                KeyPage page = Objects.requireNonNull(pages.floorEntry(number)).getValue();
+                search.readsDisk |= !page.file().isInHeap();
+                search.candidates.add(0, () -> unlessForgotten(page, () -> page.read(number)));
+            }
+        }
+        return search;
     }
 
     /** What {@link #find} gives for each key that it knows. It reads the whole book. */
-    public synchronized List<Decided> answers() {
-        return Arrays.stream(places)
-                .filter(this::isLive)
-                .mapToObj(place -> read(place).getDecision().getKey())
-                .distinct()
-                .flatMap(key -> Stream.ofNullable(find(key)))
-                .toList();
+    public List<Decided> answers() {
+        Map<String, Decided> newest = new LinkedHashMap<>();
+        answersSince(oldestUs)
+                .forEachRemaining(answer -> newest.put(answer.getDecision().getKey(), answer));
+        return List.copyOf(newest.values());
+    }
+
+    /**
+     * The answers that it has now and that were added from this time on, oldest first. A page is read only when it is reached, and may
+     * be left out if it has been forgotten by then.
+     */
+    public synchronized Iterator<Decided> answersSince(long steadyUs) {
+        List<Supplier<ByteString>> runs = new ArrayList<>();
+        for (KeyPage page : pages.values()) {
+            runs.add(() -> records(page));
+        }
+        ByteString drafted = draft.records();
+        runs.add(() -> drafted);
+        return runs.stream()
+                .flatMap(run -> KeyRecord.allOf(run.get()).stream())
+                .filter(record -> record.steadyUs() >= steadyUs)
+                .map(KeyRecord::answer)
+                .iterator();
     }
 
     public synchronized void add(Decided decided, long steadyUs) {
-        byte[] answer = Decided.newBuilder()
+        Decided answer = Decided.newBuilder()
                 .setDecision(decided.getDecision())
                 .setLinesHash(decided.getLinesHash())
-                .build()
-                .toByteArray();
-        Page page = pageWithRoom(HEADER_BYTES + answer.length);
-        long hash = Hashes.of(decided.getDecision().getKey());
-        index((int) hash, page.bytes.position());
-        page.bytes.putLong(steadyUs).putLong(hash).putInt(answer.length).put(answer);
-        page.newestUs = steadyUs;
-        keptBytes += HEADER_BYTES + answer.length;
+                .build();
+        append(new KeyRecord(steadyUs, Hashes.of(decided.getDecision().getKey()), answer.toByteString()));
     }
 
     public synchronized void forgetOld(long steadyUs) {
         oldestUs = steadyUs - KEPT_US;
-        while (!pages.isEmpty() && pages.get(0).newestUs < oldestUs) {
-            keptBytes -= pages.remove(0).bytes.position();
-            firstPage++;
+        long before = bytes();
+        while (!pages.isEmpty() && pages.firstEntry().getValue().newestUs() < oldestUs) {
+            sealedBytes -= pages.pollFirstEntry().getValue().file().sizeBytes();
+        }
+        if (pages.isEmpty() && draft.count() > 0 && draft.newestUs() < oldestUs) {
+            draft = new KeyPage.Draft();
+        }
+        if (bytes() < before) {
+            index.keepOnly(pages.isEmpty() ? draftsFirst() : pages.firstKey(), index.end());
         }
     }
 
-    public synchronized List<byte[]> pages() {
-        return pages.stream().map(Page::filled).toList();
+    /** Each chunk is a run of records. */
+    public synchronized MachineImage image() {
+        return new MachineImage(
+                draft.count() == 0 ? List.of() : List.of(draft.records()),
+                pages.values().stream().map(KeyPage::file).toList());
     }
 
-    /** The answers that it has now and that were added from this time on, oldest first. Each is read only when it is reached. */
-    public Iterator<Decided> answersSince(long steadyUs) {
-        return pages().stream()
-                .flatMap(page -> answersSince(ByteBuffer.wrap(page), steadyUs).stream())
-                .iterator();
+    /** As release 0.3.0 reads it. A book that has given no other image has all its pages in the heap. */
+    public synchronized MachineImage imageWithoutFiles() {
+        List<ByteString> runs = new ArrayList<>();
+        pages.values().forEach(page -> runs.add(records(page)));
+        runs.addAll(image().chunks());
+        return MachineImage.of(runs);
     }
 
-    private static List<Decided> answersSince(ByteBuffer page, long steadyUs) {
-        List<Decided> answers = new ArrayList<>();
-        for (int offset = 0; offset < page.limit(); offset += HEADER_BYTES + page.getInt(offset + HEADER_BYTES - 4)) {
-            if (page.getLong(offset) >= steadyUs) {
-                answers.add(read(page, offset));
+    /**
+     * Puts either kind of image in place of all that it has. Pages that it has already are not read again, or a member that catches up
+     * with a busy shard would fall behind its log with each snapshot.
+     */
+    public synchronized void restore(MachineImage image) {
+        List<SharedFile> files = image.files();
+        List<KeyPage> kept = new ArrayList<>();
+        for (KeyPage page : pages.values()) {
+            if (kept.size() < files.size() && page.file().equals(files.get(kept.size()))) {
+                kept.add(page);
+            } else if (!kept.isEmpty()) {
+                break;
             }
         }
-        return answers;
-    }
-
-    public static KeyBook restore(List<byte[]> pages) {
-        KeyBook book = new KeyBook();
-        for (byte[] bytes : pages) {
-            Page page = new Page(bytes);
-            book.pages.add(page);
-            book.keptBytes += bytes.length;
-            while (page.bytes.hasRemaining()) {
-                int offset = page.bytes.position();
-                page.newestUs = page.bytes.getLong();
-                book.index((int) page.bytes.getLong(), offset);
-                page.bytes.position(offset + HEADER_BYTES + page.bytes.getInt());
-            }
-        }
-        return book;
-    }
-
-    private Page pageWithRoom(int bytes) {
-        Page last = pages.isEmpty() ? null : pages.get(pages.size() - 1);
-        if (last != null && last.bytes.remaining() >= bytes) {
-            return last;
-        }
-        if (last != null) {
-            last.seal();
-        }
-        Page page = new Page(new byte[Math.max(PAGE_BYTES, bytes)]);
-        pages.add(page);
-        return page;
-    }
-
-    /** Indexes an answer of the last page. */
-    private void index(int hash, int offset) {
-        if (used * 4L > places.length * 3L) {
-            rebuild();
-        }
-        insert(hash, ((firstPage + pages.size() - 1) << 32) | offset);
-    }
-
-    private void rebuild() {
-        long[] oldPlaces = places;
-        int[] oldHashes = hashes;
-        int live = (int) Arrays.stream(oldPlaces).filter(this::isLive).count();
-        places = new long[Integer.highestOneBit(live + 4) * 4];
-        hashes = new int[places.length];
-        used = 0;
-        for (int slot = 0; slot < oldPlaces.length; slot++) {
-            if (isLive(oldPlaces[slot])) {
-                insert(oldHashes[slot], oldPlaces[slot]);
-            }
-        }
-    }
-
-    private void insert(int hash, long place) {
-        int slot = hash & (places.length - 1);
-        while (places[slot] != 0) {
-            slot = (slot + 1) & (places.length - 1);
-        }
-        places[slot] = place;
-        hashes[slot] = hash;
-        used++;
-    }
-
-    private boolean isLive(long place) {
-        return place >>> 32 >= firstPage;
-    }
-
-    private Page page(long place) {
-        return pages.get((int) ((place >>> 32) - firstPage));
-    }
-
-    private Decided read(long place) {
-        return read(page(place).bytes, (int) place);
-    }
-
-    private static Decided read(ByteBuffer page, int offset) {
+        pages.clear();
+        sealedBytes = 0;
+        draft = new KeyPage.Draft();
+        kept.forEach(this::keep);
+        long end = kept.isEmpty() ? index.end() : kept.get(kept.size() - 1).end();
+        index.keepOnly(kept.isEmpty() ? end : pages.firstKey(), end);
         try {
-            return Decided.parser()
-                    .parseFrom(
-                            page.array(),
-                            page.arrayOffset() + offset + HEADER_BYTES,
-                            page.getInt(offset + HEADER_BYTES - 4));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the key book is corrupt", e);
+            for (SharedFile file : files.subList(kept.size(), files.size())) {
+                keep(KeyPage.load(file, index.end(), index::add));
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        image.chunks().forEach(run -> KeyRecord.allOf(run).forEach(this::append));
+    }
+
+    private void append(KeyRecord record) {
+        if (draft.count() > 0
+                && (draft.sizeBytes() + record.sizeBytes() > pageBytes
+                        || record.steadyUs() / PAGE_US > draft.newestUs() / PAGE_US)) {
+            keep(draft.seal(draftsFirst()));
+            draft = new KeyPage.Draft();
+        }
+        draft.add(record);
+        index.add(KeyIndex.shorten(record.hash()));
+    }
+
+    private void keep(KeyPage page) {
+        pages.put(page.first(), page);
+        sealedBytes += page.file().sizeBytes();
+    }
+
+    private long draftsFirst() {
+        return index.end() - draft.count();
+    }
+
+    private ByteString records(KeyPage page) {
+        return Objects.requireNonNullElse(unlessForgotten(page, page::records), ByteString.EMPTY);
+    }
+
+    /** A forgotten page's file is soon deleted. No other failure may pass for a key that is unknown. */
+    private <T> @Nullable T unlessForgotten(KeyPage page, PageRead<T> read) {
+        try {
+            return read.read();
+        } catch (IOException failure) {
+            if (page.newestUs() < oldestUs) {
+                return null;
+            }
+            throw new UncheckedIOException(failure);
         }
     }
 }

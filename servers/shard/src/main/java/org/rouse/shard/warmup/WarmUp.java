@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
@@ -38,20 +39,20 @@ public final class WarmUp {
 
     private WarmUp() {}
 
-    /** Takes a second or two of one thread. Returns what the shards decided. */
-    public static List<Decision> run() {
+    /** Takes a second or two of one thread. Returns what the shards decided. It ends early once the node {@code leads}, which then needs the time. */
+    public static List<Decision> run(BooleanSupplier leads) {
         WarmUp warmUp = new WarmUp();
-        warmUp.play();
+        warmUp.play(leads);
         return warmUp.decisions;
     }
 
-    private void play() {
+    private void play(BooleanSupplier leads) {
         List<Building> buildings =
                 WarmUpSite.BUILDINGS.stream().map(Building::new).toList();
         clock.advance(SETTLE_US);
         buildings.forEach(building -> building.cell.join());
         clock.advance(SETTLE_US);
-        for (int round = 0; round < ROUNDS; round++) {
+        for (int round = 0; round < ROUNDS && !leads.getAsBoolean(); round++) {
             for (int room = 0; room < WarmUpSite.ROOMS; room++) {
                 for (Building building : buildings) {
                     if (round == 0) {
@@ -92,6 +93,9 @@ public final class WarmUp {
 
         void changeLeader() {
             shard.stoppedLeading();
+            if (term == 1) {
+                shard.restore(shard.snapshot().get());
+            }
             shard.startedLeading(++term);
         }
 

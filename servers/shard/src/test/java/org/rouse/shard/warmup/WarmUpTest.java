@@ -11,7 +11,7 @@ import org.rouse.messages.proto.Reason;
 class WarmUpTest {
     @Test
     void itCommitsEveryRuleAndGoesThroughAFailover() {
-        List<Decision> decisions = WarmUp.run();
+        List<Decision> decisions = WarmUp.run(() -> false);
 
         assertThat(decisions).anyMatch(decision -> decision.getReason() == Reason.FAILOVER);
         assertThat(decisions.stream()

@@ -1,5 +1,6 @@
 package org.rouse.launch.fleet;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,9 @@ record JavaCommand(int cores, int devices) {
     static final String OPTIONS_VARIABLE = "ROUSE_NODE_JAVA_OPTS";
     /** The same, for coordinators alone. */
     static final String COORDINATOR_OPTIONS_VARIABLE = "ROUSE_COORDINATOR_JAVA_OPTS";
+
+    /** The launcher's archive of a coordinator's classes. */
+    private static final String CLASSES_PROPERTY = "rouse.coordinator.classes";
 
     // Below this, the optimising compiler and a concurrent collector cost a worker more than they save it.
     private static final int LARGE_SITE_DEVICES = 1_000;
@@ -72,6 +76,10 @@ record JavaCommand(int cores, int devices) {
             if (System.getProperty("os.name").equals("Linux")) {
                 command.add("-XX:+UseTransparentHugePages");
             }
+        }
+        String classes = System.getProperty(CLASSES_PROPERTY, "");
+        if (job.hasCoordinator() && Files.isRegularFile(Path.of(classes))) {
+            command.add("-XX:SharedArchiveFile=" + classes);
         }
         command.addAll(options(OPTIONS_VARIABLE));
         if (job.hasCoordinator()) {
