@@ -40,6 +40,10 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerHeap timers = new TimerHeap();
     private boolean inPass;
+    /** All the tasks of the pass had been queued by then. */
+    private long passBeganUs;
+
+    private boolean inQueuedTask;
     /** Not volatile, since a thread only asks whether it is the runner itself. */
     private @Nullable Thread runner;
 
@@ -77,6 +81,11 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     @Override
     public long processorUs() {
         return reactor.processorTime.readUs(nowUs());
+    }
+
+    @Override
+    public long waitedUs() {
+        return inQueuedTask ? nowUs() - passBeganUs : 0;
     }
 
     @Override
@@ -192,12 +201,15 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
         if (!inPass && !tasks.isEmpty()) {
             tasks.add(END_OF_PASS);
             inPass = true;
+            passBeganUs = nowUs();
         }
         long askedUs = nowUs();
         for (int ran = 1; inPass && !reactor.isClosed(); ran++) {
             Runnable task = tasks.remove();
             inPass = task != END_OF_PASS;
+            inQueuedTask = true;
             task.run();
+            inQueuedTask = false;
             if (ran % TASKS_BETWEEN_TIMER_CHECKS == 0) {
                 runDue();
             }

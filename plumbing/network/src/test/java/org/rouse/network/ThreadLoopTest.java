@@ -34,6 +34,23 @@ class ThreadLoopTest {
     }
 
     @Test
+    void aTaskKnowsThatItHasWaitedForThoseQueuedBeforeIt() throws Exception {
+        try (ThreadLoop loop = ThreadLoop.start("test")) {
+            CompletableFuture<Long> waitedUs = new CompletableFuture<>();
+            long startUs = loop.nowUs();
+            loop.after(0, () -> {
+                loop.execute(() -> {
+                    for (long untilUs = loop.nowUs() + 5_000; loop.nowUs() < untilUs; ) {
+                        Thread.onSpinWait();
+                    }
+                });
+                loop.execute(() -> waitedUs.complete(loop.waitedUs()));
+            });
+            assertThat(waitedUs.get(30, SECONDS)).isBetween(5_000L, loop.nowUs() - startUs);
+        }
+    }
+
+    @Test
     void aParkedLoopWakesForEveryTask() throws Exception {
         try (ThreadLoop loop = ThreadLoop.start("test")) {
             Semaphore ran = new Semaphore(0);

@@ -15,6 +15,11 @@ public interface Loop {
         return 0;
     }
 
+    /** Only on the loop: the least time since the running task was queued. */
+    default long waitedUs() {
+        return 0;
+    }
+
     /** Runs the task after those that are already queued. */
     void execute(Runnable task);
 

@@ -2,6 +2,7 @@ package org.rouse.replication;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.replication.proto.Envelope;
@@ -107,6 +108,11 @@ final class GroupMember implements Member {
     @Override
     public boolean isUnderWay(long term) {
         return term == term() && leader() != null && boot.hasRejoined() && !machine.isBehind();
+    }
+
+    @Override
+    public OptionalLong receivedByUs(long index, long term) {
+        return roles.receivedByUs(index, term);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,14 @@ public interface Replica {
     /** Whether this member has rejoined and knows the leader of that term to lead still, so that the term's entries are no replay of an old log. */
     default boolean isUnderWay(long term) {
         return true;
+    }
+
+    /**
+     * A time on the loop's clock by which this member, having rejoined, had that entry from the leader that made it. An entry may be
+     * applied long after that, and in a later term.
+     */
+    default OptionalLong receivedByUs(long index, long term) {
+        return OptionalLong.empty();
     }
 
     /** The state that a group replicates. */

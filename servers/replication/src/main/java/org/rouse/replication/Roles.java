@@ -3,10 +3,13 @@ package org.rouse.replication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.replication.proto.Append;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Members;
+import org.rouse.replication.proto.Position;
 import org.rouse.replication.proto.Progress;
 import org.rouse.replication.proto.SnapshotHeader;
 import org.rouse.replication.store.GroupStore;
@@ -40,6 +43,10 @@ final class Roles {
     private @Nullable Follower follower;
     private boolean serving;
     private boolean closed;
+    private Receipt receipt = new Receipt(Position.getDefaultInstance(), 0);
+
+    /** The newest entry that came from the leader of its own term, and when. */
+    private record Receipt(Position last, long atUs) {}
 
     Roles(
             Seat seat,
@@ -69,6 +76,19 @@ final class Roles {
             machine.startsEmpty();
         }
         raft.resume(commitIndex);
+    }
+
+    OptionalLong receivedByUs(long index, long term) {
+        return term == receipt.last.getTerm() && index <= receipt.last.getIndex()
+                ? OptionalLong.of(receipt.atUs)
+                : OptionalLong.empty();
+    }
+
+    private void noteReceipt(Append append) {
+        if (append.getEntriesCount() > 0 && boot.hasRejoined()) {
+            Position last = raft.last();
+            receipt = last.getTerm() == raft.term() ? new Receipt(last, seat.nowUs()) : receipt;
+        }
     }
 
     /** Goes on following the leader whose snapshot this log starts from. */
@@ -125,6 +145,7 @@ final class Roles {
             case APPEND -> {
                 if (current) {
                     follower(from, term).append(message.getAppend());
+                    noteReceipt(message.getAppend());
                 } else {
                     outbox.send(from, Envelope.newBuilder().setProgress(Progress.getDefaultInstance()));
                 }

@@ -219,6 +219,9 @@ public final class Shard implements Replica.Machine {
         if (replica != null && replica.isUnderWay(term)) {
             ledger.clock().keepUp();
         }
+        if (replica != null) {
+            replica.receivedByUs(index, term).ifPresent(ledger.clock()::keepUpSince);
+        }
         if (leadingTerm != 0) {
             host.beforeTelling();
         }

@@ -241,8 +241,9 @@ final class ShardLeader {
     }
 
     void fromGateway(String gateway, FromGateway message) {
+        long cameUs = tenure.steadyUs() - tenure.loop().waitedUs();
         Runnable hearing =
-                () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message));
+                () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message, cameUs));
         cells.inTurn(message, () -> {
             if (message.getItemsCount() == 0) {
                 tenure.agenda().runQuietly(hearing);
@@ -252,12 +253,12 @@ final class ShardLeader {
         });
     }
 
-    private void hear(String gateway, FromGateway message) {
+    private void hear(String gateway, FromGateway message, long cameUs) {
         Overhaul order = message.hasHighWater() && serving && cells.isGatewayOf(message.getCell(), gateway)
                 ? mender.orderToPass(message.getCell(), message.getHighWater())
                 : null;
         if (order == null) {
-            cells.receive(gateway, message, leases);
+            cells.receive(gateway, message, cameUs, leases);
         } else {
             onOverhaul.accept(order);
         }

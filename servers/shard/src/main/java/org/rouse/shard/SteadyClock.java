@@ -74,6 +74,12 @@ final class SteadyClock {
         keptUp = true;
     }
 
+    /** The same, and it had come by this time of the loop's. So the wait for its commit, which may have outlasted its leader, is not lost. */
+    void keepUpSince(long receivedUs) {
+        offsetUs = Math.max(offsetUs, lastEntryUs - receivedUs);
+        keepUp();
+    }
+
     /** A new leader's first fact. */
     TookOver.Builder takeOver() {
         return TookOver.newBuilder().setAfterOutage(!keptUp);

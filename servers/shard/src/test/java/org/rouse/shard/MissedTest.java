@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
@@ -31,6 +32,7 @@ import org.rouse.tuples.Value;
 class MissedTest {
     private static final String SMOKE =
             "rule r; priority safety; when; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 0); end";
+    private static final String LASTING = "rule r; when for 5s; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 0); end";
     private static final String CALL =
             "rule r; priority safety; when; get a/reader (\"v\", ?id); do; put a/store (?id); end";
 
@@ -351,6 +353,47 @@ class MissedTest {
         campus.pass(1_000);
 
         assertThat(reasons(campus)).isNotEmpty().doesNotContain(MISSED);
+    }
+
+    @Test
+    void aSampleThatWaitsForAnEarlierOneKeepsItsDate() {
+        TestCampus campus = new TestCampus(LASTING);
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("a").send("a/co2", sample(2, 11, 0));
+        campus.pass(6_000);
+        campus.gateway("a").send("a/co2", sample(1, 0, 7_000), sample(3, 0, 0));
+        campus.pass(1_000);
+
+        assertThat(reasons(campus)).hasSize(1);
+    }
+
+    @Test
+    void aSampleKeepsItsDateThoughEachBatchOfItsSessionHasWaitedForTheLeader() {
+        assertThat(reasonsAfterASlowStart(3_000_000)).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(name = "slow-first-batches-hide-a-match", failsWith = "the records of the match")
+    void aMatchIsOnRecordThoughTheNetworkHeldUpEachBatchOfItsSession() {
+        assertThat(reasonsAfterASlowStart(0)).as("the records of the match").hasSize(1);
+    }
+
+    /** A match of 6 s, whose beginning comes with a session's first batches. Those all take 3 s, and the later ones no time. */
+    private static List<Reason> reasonsAfterASlowStart(long queuedUs) {
+        TestCampus campus = new TestCampus(LASTING);
+        TestGateway cell = campus.gateway("a");
+        cell.mute.add("a/fan");
+        cell.restart();
+        cell.holdUpFor(3_020);
+        campus.pass(20);
+        cell.sample("a/co2", 11);
+        campus.queuedUs = queuedUs;
+        campus.pass(3_010);
+        campus.queuedUs = 0;
+        campus.pass(3_000);
+        cell.sample("a/co2", 0);
+        campus.pass(1_000);
+        return reasons(campus);
     }
 
     private static List<Reason> reasons(TestCampus campus) {

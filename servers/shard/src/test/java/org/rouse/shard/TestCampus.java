@@ -78,6 +78,9 @@ final class TestCampus implements ShardHost {
     /** How far the shards' date and time have run ahead of their steady clocks. */
     long suspendedUs;
 
+    /** How much of a message's delay the leader's loop knows to have been spent in its queue. */
+    long queuedUs;
+
     /** Of each device, from the next install on. Zero sets no limit. */
     double allowanceUa;
 
@@ -226,6 +229,11 @@ final class TestCampus implements ShardHost {
             @Override
             public long wallUs() {
                 return clock.wallUs() + suspendedUs;
+            }
+
+            @Override
+            public long waitedUs() {
+                return queuedUs;
             }
 
             @Override

@@ -66,6 +66,7 @@ final class CellSession {
     private Roster lanes = Roster.getDefaultInstance();
     private Set<Integer> urgent = Set.of();
     private List<DeviceSpec> wired = List.of();
+    long sentByUs;
     private long heardUs;
     private boolean radioLost;
     private boolean standbyRests;
@@ -260,7 +261,7 @@ final class CellSession {
         }
     }
 
-    void receive(String gateway, FromGateway message, Cells.Listener listener) {
+    void receive(String gateway, FromGateway message, long cameUs, Cells.Listener listener) {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
@@ -283,7 +284,7 @@ final class CellSession {
             monitor.heard(gateway, message, rest);
             heardUs = tenure.steadyUs();
             radioLost = message.getRadioLost();
-            receive(main, gateway, message, ration, listener);
+            receive(main, gateway, message, cameUs, ration, listener);
             watchClosely();
             if (standbyRests && serving.isUneasy()) {
                 tell(spec.getBackup(), ToGateway.newBuilder().setRedirect(transport.self()));
@@ -298,7 +299,7 @@ final class CellSession {
             tell(gateway, ToGateway.newBuilder().setStandby(true).setRestMs(standbyRests ? CellRest.STANDBY_MS : 0));
         }
         if (runsWire) {
-            receive(wire, gateway, message, ration, listener);
+            receive(wire, gateway, message, cameUs, ration, listener);
         }
     }
 
@@ -319,9 +320,15 @@ final class CellSession {
     }
 
     private void receive(
-            Link link, String gateway, FromGateway message, GatewayRation ration, Cells.Listener listener) {
+            Link link,
+            String gateway,
+            FromGateway message,
+            long cameUs,
+            GatewayRation ration,
+            Cells.Listener listener) {
         long nowUs = tenure.steadyUs();
-        Transit transit = transit(link.sending, message);
+        Transit transit = transit(link.sending, message, cameUs).longerBy(nowUs - cameUs);
+        sentByUs = nowUs - transit.atLeastMs() * 1_000;
         int epoch = link == main ? serving.issuedEpoch(spec) : 0;
         Session current = link.session;
         if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
@@ -429,11 +436,11 @@ final class CellSession {
     }
 
     /** A batch of another session may echo another leader's clock. */
-    private Transit transit(@Nullable Session of, FromGateway message) {
+    private Transit transit(@Nullable Session of, FromGateway message, long cameUs) {
         if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
             return Transit.UNKNOWN;
         }
-        long roundTripUs = Math.max(0, tenure.steadyUs() - Math.max(message.getLeaderUs(), of.rosterSentUs));
+        long roundTripUs = Math.max(0, cameUs - Math.max(message.getLeaderUs(), of.rosterSentUs));
         return of.roundTrips.add(roundTripUs, tenure.steadyUs());
     }
 

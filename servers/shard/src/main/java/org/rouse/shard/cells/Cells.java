@@ -170,10 +170,11 @@ public final class Cells {
         reader.run();
     }
 
-    public void receive(String gateway, FromGateway message, Listener listener) {
+    /** Reads a batch that had reached this node by {@code cameUs}. */
+    public void receive(String gateway, FromGateway message, long cameUs, Listener listener) {
         CellSession cell = cells.get(message.getCell());
         if (cell != null) {
-            cell.receive(gateway, message, listener);
+            cell.receive(gateway, message, cameUs, listener);
             grantCredits();
             if (message.getItemsCount() > 0) {
                 turns.look();
@@ -229,6 +230,12 @@ public final class Cells {
     public RadioPath path(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());
         return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
+    }
+
+    /** The newest batch from the device's cell had been sent by then, so it says nothing of any later time. */
+    public long sentByUs(DeviceSpec device) {
+        CellSession cell = cells.get(device.getCell());
+        return cell == null ? tenure.steadyUs() : cell.sentByUs;
     }
 
     /** When the device's cell may last have lost or regained its gateway, on the steady clock. */

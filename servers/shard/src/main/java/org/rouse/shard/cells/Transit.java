@@ -15,6 +15,11 @@ record Transit(long atMostMs, long atLeastMs) {
     /** Of a batch that echoes no stamp of this leader's. No sensor's offer in it is young enough to count. */
     static final Transit UNKNOWN = new Transit(2_000, 0);
 
+    /** With a wait in the leader's own queues, which no round trip can tell from a slow way to the gateway. */
+    Transit longerBy(long waitedUs) {
+        return new Transit(atMostMs + (waitedUs + 999) / 1_000, atLeastMs + waitedUs / 1_000);
+    }
+
     /** The item as it stands on arrival. */
     GatewayItem aged(GatewayItem item) {
         Offer offer = item.getOffer();

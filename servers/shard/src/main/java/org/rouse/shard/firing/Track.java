@@ -140,6 +140,7 @@ final class Track {
     void resume(RulePast.Line logged) {
         logged.getStepsList().forEach(step -> steps.add(Step.of(step)));
         loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
+        lastChangedUs = logged.hasKnownFromSteadyUs() ? logged.getKnownFromSteadyUs() : EVER_US;
     }
 
     String bag() {
@@ -335,6 +336,9 @@ final class Track {
         RulePast.Line.Builder news = RulePast.Line.newBuilder().setKept(kept);
         steps.subList(kept, steps.size()).forEach(step -> news.addSteps(step.logged(tenure.clusterVersion())));
         unlogged = 0;
+        if (lastChangedUs > steps.get(0).atUs && tenure.clusterVersion() >= 4) {
+            news.setKnownFromSteadyUs(lastChangedUs);
+        }
         if (withWatermark && mayComeLate) {
             loggedWatermarkUs = watermarkUs();
             news.setWatermarkSteadyUs(loggedWatermarkUs);

@@ -212,7 +212,9 @@ final class Verdicts {
 
     /** Whether only a guessed time has made it too short for its timer. */
     private boolean isSqueezed(Match match) {
-        return match.endUs() - timeline.beganUs(match) < dwellUs && timeline.unsqueezedUs(match) >= dwellUs;
+        return dwellUs > 0
+                && match.endUs() - timeline.beganUs(match) < dwellUs
+                && timeline.unsqueezedUs(match) >= dwellUs;
     }
 
     /** Whether its event may still be served: it is that of the match that stands, or has only given way to an older one. */

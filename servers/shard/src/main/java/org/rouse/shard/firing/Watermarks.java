@@ -23,7 +23,7 @@ import org.rouse.tuples.Value;
  * How far each bag has been heard: no change to it can still come that is older than its watermark.
  *
  * <p>A device numbers its samples, and puts the oldest that are not logged on each frame that it sends. So a sample is a watermark at its own
- * time, and any other word is one at the present, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
+ * time, and any other word is one at the time of its batch, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
  */
 public final class Watermarks {
     /** A gateway answers a probe by itself for a second after it has heard the device. */
@@ -115,7 +115,7 @@ public final class Watermarks {
         } else if (item.hasVote() || item.hasOffer() || item.hasApplied() || item.hasReachableMs()) {
             Hearing hearing = hearing(device.getName());
             if (tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
-                hearing.untilUs = tenure.steadyUs();
+                hearing.untilUs = Math.max(hearing.untilUs, cells.sentByUs(device));
             }
         }
     }

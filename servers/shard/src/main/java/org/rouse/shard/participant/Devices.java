@@ -64,7 +64,7 @@ public final class Devices implements Cells.Listener {
     private final Summaries summaries;
     private final TimedParts timedParts;
     private final Consumer<TxnId> onApplied;
-    private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
+    private final Map<String, Map<Long, Heard>> earlySamples = new HashMap<>();
     private final Map<String, TokenBucket> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
@@ -366,14 +366,15 @@ public final class Devices implements Cells.Listener {
             if (sample.getNumber() <= state.loggedSample() + MOST_EARLY_SAMPLES) {
                 earlySamples
                         .computeIfAbsent(device.getName(), any -> new HashMap<>())
-                        .put(sample.getNumber(), sample);
+                        .put(sample.getNumber(), new Heard(sample, tenure.steadyUs()));
             }
             return;
         }
-        Map<Long, Sample> early = earlySamples.get(device.getName());
+        Map<Long, Heard> early = earlySamples.get(device.getName());
         for (Sample next = sample; next != null && firstNumberOf(next) == state.loggedSample() + 1; ) {
             log(device, state, Nameplates.inPlan(state, next));
-            next = early == null ? null : early.remove(state.loggedSample() + 1);
+            Heard kept = early == null ? null : early.remove(state.loggedSample() + 1);
+            next = kept == null ? null : kept.agedTo(tenure.steadyUs());
         }
         if (early != null && sample.hasSkipped()) {
             early.keySet().removeIf(number -> number <= state.loggedSample());
@@ -382,6 +383,17 @@ public final class Devices implements Cells.Listener {
             earlySamples.remove(device.getName());
         }
         orders.logged(device);
+    }
+
+    /** A sample that waits for an earlier one, and when its age was true. */
+    private record Heard(Sample sample, long atUs) {
+        Sample agedTo(long nowUs) {
+            return sample.hasAfterPreviousMs()
+                    ? sample
+                    : sample.toBuilder()
+                            .setAgeMs(sample.getAgeMs() + (nowUs - atUs) / 1000)
+                            .build();
+        }
     }
 
     private static long firstNumberOf(Sample sample) {

@@ -33,6 +33,11 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public long waitedUs() {
+        return loop.waitedUs();
+    }
+
+    @Override
     public long wallUs() {
         return wall.getAsLong();
     }
