@@ -83,7 +83,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.boot = random.nextLong() | 1;
         this.link = new GatewayLink(secret, boot >>> 1);
         this.air = new Air(loop, radio, link);
-        this.ration = new FrameRation(loop, air.strain());
+        this.ration = new FrameRation(loop, () -> strain() > 0, air.strain()::isBehind);
         this.policy = policies.apply(air);
         heardUs = loop.nowUs();
         radio.listen(this);

@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,17 +18,19 @@ final class FrameRation {
     private static final int OF_ALL_OTHERS_IF_BEHIND = 1;
 
     private final Loop loop;
-    private final Strain strain;
+    private final BooleanSupplier strained;
+    private final BooleanSupplier behind;
     private final List<Peer> awaited = new ArrayList<>();
     private int others;
 
-    FrameRation(Loop loop, Strain strain) {
+    FrameRation(Loop loop, BooleanSupplier strained, BooleanSupplier behind) {
         this.loop = loop;
-        this.strain = strain;
+        this.strained = strained;
+        this.behind = behind;
     }
 
     boolean allows(Peer peer) {
-        if (strain.level() == 0 && !strain.isBehind()) {
+        if (!strained.getAsBoolean() && !behind.getAsBoolean()) {
             return true;
         }
         if (others == 0 && awaited.isEmpty()) {
@@ -35,7 +38,7 @@ final class FrameRation {
         }
         return isAwaited(peer)
                 ? Collections.frequency(awaited, peer) < OF_AN_AWAITED_DEVICE && awaited.add(peer)
-                : ++others <= (strain.isBehind() ? OF_ALL_OTHERS_IF_BEHIND : OF_ALL_OTHERS);
+                : ++others <= (behind.getAsBoolean() ? OF_ALL_OTHERS_IF_BEHIND : OF_ALL_OTHERS);
     }
 
     private void renew() {

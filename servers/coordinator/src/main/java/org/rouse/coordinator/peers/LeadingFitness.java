@@ -110,7 +110,7 @@ final class LeadingFitness {
                 .map(LoopWatch::state)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-        if (processor.compareTo(Processor.SHORT) >= 0
+        if ((processor.compareTo(Processor.SHORT) >= 0 || loops.stream().anyMatch(LoopWatch::isStalling))
                 && 2 * others.values().stream().filter(Heartbeat::getLagging).count() > others.size()) {
             allStarvedUs = nowUs;
         }

@@ -25,6 +25,9 @@ final class LoopWatch {
     static final long STARVED_US = 25_000;
 
     private static final long LAGGING_US = SHORT_US / 2;
+    /** Samples this late are few, and the others would hold an election before there were enough of them. */
+    private static final long STALLING_US = 100_000;
+
     private static final double FULL_SHARE = 0.6;
 
     private final Loop loop;
@@ -34,6 +37,7 @@ final class LoopWatch {
     private volatile long usualWaitUs;
     private volatile long meanWaitUs;
 
+    private volatile boolean stalling;
     private long notShortUs;
     private boolean probing;
     private long probedUs;
@@ -53,6 +57,11 @@ final class LoopWatch {
     /** Any thread may ask. */
     LeadingFitness.Processor state() {
         return state;
+    }
+
+    /** Whether half of the latest samples were very late. Any thread may ask. */
+    boolean isStalling() {
+        return stalling;
     }
 
     /** How long most tasks waited when it was last short. Any thread may ask. */
@@ -99,6 +108,11 @@ final class LoopWatch {
         }
         meanWaitUs = waitedUs / SAMPLES;
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
+        boolean wasStalling = stalling;
+        stalling = !full && late(LATEST_SAMPLES, STALLING_US) >= LATEST_SAMPLES / 2;
+        if (stalling && !wasStalling) {
+            starvedNow.run();
+        }
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
             boolean starved = late(SAMPLES, STARVED_US) > SAMPLES / 2 || sample.atUs - notShortUs >= SHORT_FOR_US;

@@ -64,7 +64,7 @@ public final class Cells {
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;
-        unread = new UnreadBatches(tenure);
+        unread = new UnreadBatches(tenure.loop(), tenure::steadyUs, tenure.lateness()::unreadSince);
         turns = new TurnWatch(
                 tenure.loop(),
                 unread::afterAll,

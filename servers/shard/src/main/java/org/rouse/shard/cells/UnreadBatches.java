@@ -3,7 +3,9 @@ package org.rouse.shard.cells;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.rouse.shard.leading.Tenure;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.rouse.platform.Loop;
 
 /**
  * The gateways' batches that a leader which is short of processor time has yet to read. They wait here and not in the loop's queue, so that the
@@ -14,14 +16,19 @@ final class UnreadBatches {
     /** Beyond this they are read as they come, so that the transport's own bound holds again. */
     private static final int MOST = 10_000;
 
-    private final Tenure tenure;
+    private final Loop loop;
+    private final LongSupplier steadyUs;
+    private final LongConsumer unreadSince;
     private final ArrayDeque<Unread> queue = new ArrayDeque<>();
     private boolean reading;
 
     private record Unread(String cell, long sinceUs, Runnable reader) {}
 
-    UnreadBatches(Tenure tenure) {
-        this.tenure = tenure;
+    /** @param unreadSince is told when the oldest batch came */
+    UnreadBatches(Loop loop, LongSupplier steadyUs, LongConsumer unreadSince) {
+        this.loop = loop;
+        this.steadyUs = steadyUs;
+        this.unreadSince = unreadSince;
     }
 
     boolean isEmpty() {
@@ -29,7 +36,7 @@ final class UnreadBatches {
     }
 
     void add(String cell, Runnable reader) {
-        queue.add(new Unread(cell, tenure.steadyUs(), reader));
+        queue.add(new Unread(cell, steadyUs.getAsLong(), reader));
         read(queue.size() - MOST);
     }
 
@@ -52,10 +59,10 @@ final class UnreadBatches {
         for (int left = count; left > 0 && !queue.isEmpty(); left--) {
             queue.remove().reader.run();
         }
-        tenure.lateness().unreadSince(queue.isEmpty() ? Long.MAX_VALUE : queue.element().sinceUs);
+        unreadSince.accept(queue.isEmpty() ? Long.MAX_VALUE : queue.element().sinceUs);
         if (!reading && !queue.isEmpty()) {
             reading = true;
-            tenure.loop().execute(() -> {
+            loop.execute(() -> {
                 reading = false;
                 read(READ_A_TURN);
             });
