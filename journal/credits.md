@@ -1,4 +1,6 @@
-# Admitting work at its source (not yet a cure)
+# Admitting work at its source
+
+Credits alone were no cure. [The entry on congestion](congestion.md) says why, and corrects the guesses below.
 
 **Problem.** An overloaded leader spent a tenth of its time on rounds. The gap between reports was an open loop that began half a second late, and every sample was logged in the end.
 

@@ -1,9 +1,9 @@
 package org.rouse.gateway.cell;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
 
 /**
