@@ -13,6 +13,7 @@ They were found by trying the manual's sentences beside pauses, edits, dead sens
 | `plan` showed an aggregate's default as the new output after a rename. | It read the devices by their new names. | It reads them by their former ones. |
 | `rouse txn` changed a setting with no reason, and so with no entry in the audit. | Only the API's route asked for one. | The building of the setting asks, so another building's transaction is bound too. |
 | Taking `g36-vav`'s dead thermostat out of service made the whole site a mistake. | Its `count` then had no device. | An aggregate that always has a value may be left with none. |
+| `rouse run` of `theatre-setback` broke `true-settings`: the schedule ended 25 s before the record said it should. | Time 0 waited for `start` only if a line named `clock`. | A schedule counts too. |
 
 ## Options not taken
 

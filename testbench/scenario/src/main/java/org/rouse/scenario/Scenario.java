@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
@@ -37,9 +38,10 @@ public record Scenario(
         return matching(site, glob);
     }
 
-    /** Whether a rule or a request may read the bag {@code clock}. */
+    /** Whether a rule, a schedule or a request may read the bag {@code clock}. */
     public boolean readsClock() {
         return requests.stream().anyMatch(request -> request.ops().contains(Names.CLOCK))
+                || site.bags().stream().anyMatch(bag -> bag.derivation() instanceof WeeklySchedule)
                 || site.rules().stream()
                         .flatMap(rule -> rule.lines().stream())
                         .anyMatch(line -> Names.CLOCK.equals(line.bag()));

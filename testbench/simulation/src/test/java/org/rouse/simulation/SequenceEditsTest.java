@@ -20,6 +20,7 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.scenario.Fault;
+import org.rouse.scenario.ScenarioFolder;
 import org.rouse.site.Site;
 import org.rouse.site.SiteLoader;
 
@@ -156,6 +157,13 @@ class SequenceEditsTest {
         site.commit("set b1/wanted (300)");
         site.apply(points, RULES, Map.of());
         assertThat(site.tuples("b1/wanted")).containsExactly("(400)");
+    }
+
+    @Test
+    void aScenarioWhoseOnlyClockIsAScheduleBeginsOnItsStartTime() throws IOException {
+        assertThat(ScenarioFolder.load(Path.of("../../examples/hospital/theatre-setback"))
+                        .readsClock())
+                .isTrue();
     }
 
     private static ShardRequest.Builder order(String lines, String why) {
