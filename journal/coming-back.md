@@ -30,7 +30,18 @@ cost a third more for good. So no option was changed. The replay was the larger 
 3. **Followers replay afterwards.** Voting and copying the log need no state. A node replays the three buildings that it will lead, and the other eleven one at a time, in slices of 3 ms.
    The cost is that a second failure in the first seconds finds an heir that must finish its replay, and that a lone restarted node counts as rejoined later.
 4. **BoringSSL.** Every gateway shakes hands with every member, in Java code that is still cold. For 63 gateways a node's handshake threads took 0.60 s before and 0.38 s after.
-5. **The warm-up ends when the node leads.** It had gone on for 12 s after that on a starved machine.
+5. **The warm-up ends when the node leads.** It had gone on for 12 s after that on a starved machine. A node with data begins it only once it has rejoined.
+
+Three power cuts in one run then gave these. The host was busier than before: the machine's processors waited 46 s for it, against 2 to 8. So the tables cannot be compared closely, and changes 3 and 4 were not timed apart.
+
+| | leaders, s | first commit, s | usual waits, s |
+|---|---|---|---|
+| With the warm-up at the start | 5.5 to 6.7 | 7.4 | over 16 |
+| Without any, which is why it now waits | 4.0 to 5.1 | 6.4 | 15 or more |
+| With it, and the higher thresholds | 4.6 to 5.7 | 6.9 | 17 |
+
+**The targets of 6 and 9 s are missed.** Leaders come 2 to 3 s sooner, but their first commit takes longer, and waits were usual no sooner, and perhaps later. The last follower had replayed at 12 to 15 s, so that work
+now competes with the backlog, and the optimising compiler had taken 19 of a node's 54 processor-seconds by 12 s. Holding the followers' replay back while a leader is behind, and shorter logs, are next to try.
 
 Parsing rules only on the leader was not built. It was a sixth of the replay, and would have moved into each take-over.
 
@@ -44,7 +55,10 @@ save the 12, and was not built. A table of factorials took the leader's share of
 
 A member that noticed the death first was refused by those that had not, and waited out a trial while they waited for it. They now answer again when they notice.
 
+The one run after the roster's changes had the busy host, and gaps of 331 to 473 ms. So no gain is shown, and **200 ms is missed**.
+
 ## A thousand foundings
 
 On four busy cores, 324 of 1,000 new buildings split their first vote, since the first founder's head start had run out before it got to them, and each further term took about 10 s.
-While the nodes lag, the others now leave it their first chance, and it no longer begins a new trial at every tick.
+While the nodes lag, the others now leave it their first chance, and it no longer begins a new trial at every tick. With two cores for each of three nodes, all then had leaders after 16.6 s, in exactly 1,000 elections.
+An earlier run on a busier machine had taken 24.1 s.

@@ -43,3 +43,19 @@ meanwhile. So a search that finds nothing is followed by one of the answers that
 - A backup reads the files on the leader's loop, a megabyte at a time. It leaves out a page whose keys are forgotten before it gets there.
 - Clients can now take 4 GiB of each member's disk for a building. So the old limit comes back while any member's disk is low.
 - Release 0.3.0 would take a snapshot without its files, so none is shared until the cluster version is 4.
+
+## Measured
+
+`benchmarks/etcd`, spread, on 32 cores whose host was busy, in this order. Every count was exact.
+
+| | a second | p99 ms |
+|---|---|---|
+| Release 0.3.0, 6 s | 7,641 | 37 |
+| The same again | 17,210 | 7.6 |
+| etcd 3.4.16 | 6,864 | 27 |
+| Keys on disk | 8,833 | 35 |
+| Release 0.3.0 again | 6,700 | 48 |
+| Keys on disk, 200 s | 9,629 | 29 |
+
+The last run passed the old limit, with 1,990,552 keys and 368 MB on a member's disk. No thread of a reactor was over 37% busy near its end, so the clients probably waited for syncs; that was not measured.
+The release's own runs differ too much to say whether the speed has changed. **15,000 a second for 15 minutes has not been shown**, nor twice etcd's rate, nor a member catching up with gigabytes on real processes.

@@ -171,4 +171,4 @@ class InstalledTest(unittest.TestCase):
             units.append(self.scratch / unit.name)
             units[-1].write_text(unit.read_text().replace("/opt/rouse", str(self.home)))
         done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
-        self.assertEqual((len(units), done.returncode, done.stderr), (4, 0, ""))
+        self.assertEqual((len(units), done.returncode, done.stderr), (5, 0, ""))

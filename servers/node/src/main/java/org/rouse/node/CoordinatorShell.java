@@ -1,5 +1,6 @@
 package org.rouse.node;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -45,6 +46,9 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
             new FutureTask<>(() -> WarmUp.run(() -> FIRST_NODE.isDone() && leadsABuilding(FIRST_NODE.join()))
                     .size());
 
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final int MOST_LOOKS_FOR_REJOINING = 200;
+
     private static final int MOST_LOOPS = 8;
     // Waking threads and syncing would be a third of what a busy node does, and this is little beside the radio.
     private static final Duration NAP = Duration.ofNanos(700_000);
@@ -76,7 +80,6 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     }
 
     public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
-        Threads.daemon("warm-up", WARM_UP).start();
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         List<String> founders = founders(settings.coordinators().keySet(), settings.replicas());
         NodeSettings own = new NodeSettings(
@@ -91,6 +94,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         ThreadLoop prompt = reactor.promptLoop();
         Loop standIn = threads.adopt(prompt);
         FileDisk disk = new FileDisk(settings.data(), prompt::inCompany, task -> Threads.vital("disk", task));
+        boolean hasData = disk.list().stream().anyMatch(CoordinatorNode::showsCluster);
+        Threads.daemon("warm-up", hasData ? CoordinatorShell::warmUpOnceRejoined : WARM_UP).start();
         TlsTransport transport = threads.network(standIn, Math.max(1, Math.min(4, Threads.cores() / 2)))
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         Transport mesh = Mesh.over(
@@ -124,6 +129,15 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     /** Only after a {@link #start}. */
     public static void awaitWarmUp() throws ExecutionException, InterruptedException {
         WARM_UP.get();
+    }
+
+    /** Beside the replay it would delay the first commit after a power cut. A building goes back to a node only 10 s after it has rejoined. */
+    private static void warmUpOnceRejoined() {
+        CoordinatorNode node = FIRST_NODE.join();
+        for (int look = 0; look < MOST_LOOKS_FOR_REJOINING && !node.hasRejoined(); look++) {
+            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+        }
+        WARM_UP.run();
     }
 
     private static boolean leadsABuilding(CoordinatorNode node) {
