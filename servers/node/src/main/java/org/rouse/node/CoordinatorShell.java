@@ -1,6 +1,5 @@
 package org.rouse.node;
 
-import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,7 +95,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         Loop standIn = threads.adopt(prompt);
         FileDisk disk = new FileDisk(settings.data(), prompt::inCompany, task -> Threads.vital("disk", task));
         boolean hasData = disk.list().stream().anyMatch(CoordinatorNode::showsCluster);
-        Threads.daemon("warm-up", hasData ? CoordinatorShell::warmUpOnceRejoined : WARM_UP).start();
+        Threads.daemon("warm-up", hasData ? CoordinatorShell::warmUpOnceRejoined : WARM_UP)
+                .start();
         TlsTransport transport = threads.network(standIn, Math.max(1, Math.min(4, Threads.cores() / 2)))
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         Transport mesh = Mesh.over(
