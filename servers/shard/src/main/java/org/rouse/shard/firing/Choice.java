@@ -35,6 +35,7 @@ final class Choice {
     private final Supplier<Bags> bags;
     private final Set<String> optional = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
+    private final Set<String> chosenVariables = new HashSet<>();
     private List<Line> when;
     private Program program;
     /** The carriers of the match that have not answered. */
@@ -49,7 +50,23 @@ final class Choice {
         Alternatives.groups(when).stream()
                 .filter(group -> group.size() > 1)
                 .flatMap(List::stream)
-                .forEach(line -> optional.add(line.bag()));
+                .forEach(line -> {
+                    optional.add(line.bag());
+                    chosenVariables.addAll(line.variables());
+                });
+        for (int known = 0; known < chosenVariables.size(); ) {
+            known = chosenVariables.size();
+            for (Line line : when) {
+                if (!Collections.disjoint(chosenVariables, line.variables())) {
+                    chosenVariables.addAll(line.variables());
+                }
+            }
+        }
+    }
+
+    /** Whether the variable's value depends on which alternative is read, directly or through a join. */
+    boolean decides(String variable) {
+        return chosenVariables.contains(variable);
     }
 
     void passOver(List<String> unheardCarriers) {

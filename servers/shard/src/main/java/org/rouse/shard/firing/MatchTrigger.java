@@ -46,6 +46,9 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer waking;
     private boolean dating;
 
+    /** The values of the last commit, while its match is due with others. */
+    private @Nullable TupleData outgrown;
+
     /** What the latest firing is to mark. */
     private Mark started = Mark.getDefaultInstance();
 
@@ -107,7 +110,7 @@ final class MatchTrigger extends Trigger {
         } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
             // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
             if (tenure.steadyUs() - (changedUs != null ? changedUs : tenure.steadyUs()) < MatchTimeline.BLUR_US) {
-                derived.history.outdate();
+                outgrow(derived.history, commit);
             }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
             fireWhenDue(
@@ -185,7 +188,21 @@ final class MatchTrigger extends Trigger {
         }
     }
 
+    /**
+     * A value that changes and changes back makes a match due for good, unless it is one of alternatives. One of those that is unfit or
+     * unheard may have shown the old value all along.
+     */
+    private void outgrow(MatchHistory history, Mark commit) {
+        outgrown = commit.getSignature();
+        firedWith(commit).forEach((variable, value) -> {
+            if (!choice.decides(variable) && !value.equals(pinned.get(variable))) {
+                history.outdate();
+            }
+        });
+    }
+
     private void rest(Mark commit) {
+        outgrown = null;
         standDown("a late reading showed that its match had fired already");
         Mark shown = tenure.state().mark(id);
         if (shown == null || !shown.getFired()) {
@@ -201,10 +218,11 @@ final class MatchTrigger extends Trigger {
         standDown(MATCH_ENDED);
         Match ended = last == null || last.isOnRecord() ? null : derived.timeline.matchAt(last.matchUs);
         Mark commit = ended == null ? null : derived.history.commitIn(ended);
-        if (commit != null && !commit.getFired()) {
+        if (commit != null && (!commit.getFired() || commit.getSignature().equals(outgrown))) {
             firings.failures.abort(
                     rule, Reason.MISSED, changed, excuse("its match ended before any attempt with its newest values"));
         }
+        outgrown = null;
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (inputs.gone.isEmpty()) {
             pace.matchEnded();

@@ -37,7 +37,7 @@ final class Stage {
 
     private final Path folder;
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua\n");
-    private final StringBuilder points = new StringBuilder("device,point,role,type,min,max,initial,expires_s\n");
+    private final StringBuilder points = new StringBuilder();
     private final StringBuilder links = new StringBuilder("device,hops,loss\n");
     private final StringBuilder rules = new StringBuilder();
     private final List<Row> stimuli = new ArrayList<>();
@@ -52,6 +52,7 @@ final class Stage {
     private String radio = "seed: 1\n";
     private String start = "";
     private String backup = "";
+    private String deadband = "";
 
     private record Row(long atMs, String text) {}
 
@@ -85,6 +86,12 @@ final class Stage {
     /** In seconds, as devices.csv has it. */
     Stage wakePeriod(String seconds) {
         periodS = seconds;
+        return this;
+    }
+
+    /** For every sensor. */
+    Stage deadband(int width) {
+        deadband = String.valueOf(width);
         return this;
     }
 
@@ -128,8 +135,7 @@ final class Stage {
     }
 
     Stage sample(long atMs, String device, String point, long value) {
-        stimuli.add(new Row(atMs, atMs + "," + device + "," + point + "," + value + ",\n"));
-        return this;
+        return shows(atMs, device, point, String.valueOf(value));
     }
 
     Stage actuators(String... names) {
@@ -157,7 +163,11 @@ final class Stage {
 
     /** As a probe may give it, such as NaN. */
     Stage shows(long atMs, String device, String value) {
-        stimuli.add(new Row(atMs, atMs + "," + device + ",v," + value + ",\n"));
+        return shows(atMs, device, "v", value);
+    }
+
+    Stage shows(long atMs, String device, String point, String value) {
+        stimuli.add(new Row(atMs, atMs + "," + device + "," + point + "," + value + ",\n"));
         return this;
     }
 
@@ -288,7 +298,12 @@ final class Stage {
                 "site/gateways.csv",
                 "gateway,backup\n" + CELL + "," + backup + "\n" + (backup.isEmpty() ? "" : backup + ",\n"));
         write("site/devices.csv", devices);
-        write("site/points.csv", points);
+        write(
+                "site/points.csv",
+                points.toString()
+                        .lines()
+                        .map(row -> row + "," + (row.contains(",sensor,") ? deadband : "") + "\n")
+                        .collect(joining("", "device,point,role,type,min,max,initial,expires_s,deadband\n", "")));
         write("site/rules/case.rules", rules);
         write("links.csv", links);
         write(
