@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.FaultLine;
@@ -84,7 +85,7 @@ final class HonestDoubt {
             if (rule.when().stream().map(Line::bag).noneMatch(bag::equals)) {
                 return "names " + bag + " as unheard, which its `when` does not read";
             }
-            if (!wasUnheard(bag, fromUs, untilUs) && !isStillAsked(rule, matches, attempt, bag)) {
+            if (!wasUnheard(bag, fromUs, untilUs) && !isStillAsked(rule, matches, attempt, bag) && !hadYetToJoin(matches, attempt, bag)) {
                 return "names " + bag + " as unheard, and nothing kept it from being heard";
             }
         }
@@ -105,12 +106,30 @@ final class HonestDoubt {
         }
         long dwellUs = Times.micros(rule.dwell());
         boolean possible = hopeful.possible().stream()
-                .anyMatch(stretch -> stretch.latestEndUs() >= 0
+                .anyMatch(stretch -> (stretch.latestEndUs() >= 0 || wasJustEndedByACommit(stretch, attempt))
                         && Math.min(stretch.latestEndUs(), untilUs) - stretch.earliestBeginUs()
                                 >= dwellUs - dwellUs / 50);
         return possible || nodeFaults.touches(fromUs, untilUs)
                 ? null
                 : "may have missed a match, and the bags that were heard rule one out";
+    }
+
+    /** Before time 0 most stretches are only the wait for a sensor's first reading. But rules already commit then, and can end a real match. */
+    private static boolean wasJustEndedByACommit(Stretch stretch, Attempt attempt) {
+        return stretch.latestEndUs() >= attempt.decidedUs() - RECORDED_WITHIN_US
+                && Stream.concat(stretch.moments().stream(), Stream.ofNullable(stretch.end()))
+                        .anyMatch(moment -> moment.line() instanceof Attempt);
+    }
+
+    /** Whether a commit may have ended the match before the device's first join, until which nobody can hear it. */
+    private boolean hadYetToJoin(@Nullable Matches matches, Attempt attempt, String bag) {
+        DeviceHistory device = history.device(bag);
+        if (matches == null || !attempt.missed() || device == null || device.restores().isEmpty()) {
+            return false;
+        }
+        long joinedUs = device.restores().get(0).atUs();
+        return matches.realWithout(attempt.doubt().unheard()).possible().stream()
+                .anyMatch(stretch -> stretch.earliestEndUs() <= joinedUs && wasJustEndedByACommit(stretch, attempt));
     }
 
     /** Whether the rule was edited as this was recorded, while its lines may still have been asked about a change. */

@@ -3,11 +3,14 @@ package org.rouse.verification.room;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
@@ -15,6 +18,7 @@ import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
@@ -54,7 +58,7 @@ final class RoomReadings {
         date(published, sampleOf, shownUs, Spans.FOREVER_US);
     }
 
-    /** What the room showed, whether or not anybody saw it. A sensor with a deadband shows only what it publishes. */
+    /** What the room showed, whether or not anybody saw it. A sensor with a deadband shows only what it takes for a reading. */
     List<Step> real(Point point, List<Stimulus> stimuli) {
         if (point.deadband() != null) {
             return steps(point, false, false);
@@ -83,6 +87,7 @@ final class RoomReadings {
 
     private List<Step> steps(Point point, boolean onlyLogged, boolean dated) {
         List<Step> steps = new ArrayList<>(List.of(Step.first(null)));
+        Set<DeviceLine> heldBack = point.deadband() == null ? Set.of() : heldBackForGood(point.name(), point.deadband());
         for (DeviceLine line : device.lines()) {
             if (line.event() == DeviceLine.Event.OFF || line.event() == DeviceLine.Event.WIPE) {
                 steps.add(new Step(line.atUs(), null, device.name(), 0, Spans.FOREVER_US, line));
@@ -90,7 +95,7 @@ final class RoomReadings {
                     && DeviceHistory.point(line.tuple()).equals(point.name())) {
                 Step step = step(line);
                 List<Tuple> before = steps.get(steps.size() - 1).tuples();
-                if (loggedUs.containsKey(line)) {
+                if (loggedUs.containsKey(line) || heldBack.contains(line)) {
                     steps.add(onlyLogged && !wasTold(step, dated) ? step.unknown() : step);
                 } else if (step.tuples() == null
                         || (point.deadband() == null && !step.tuples().equals(before))) {
@@ -99,6 +104,43 @@ final class RoomReadings {
             }
         }
         return steps;
+    }
+
+    /** The readings behind a lock that the device lost, or kept to the end. It sends them all the same, so only the deadband tells which they are. */
+    private Set<DeviceLine> heldBackForGood(String point, BigDecimal deadband) {
+        Set<DeviceLine> heldBack = new HashSet<>();
+        Set<Long> locks = new HashSet<>();
+        List<DeviceLine> waiting = new ArrayList<>();
+        Value reading = null;
+        for (DeviceLine line : device.lines()) {
+            switch (line.event()) {
+                case LOCK, OFFER -> locks.add(line.number());
+                case UNLOCK, RETRACT -> locks.remove(line.number());
+                case WIPE, RESTORE -> {
+                    heldBack.addAll(locks.isEmpty() ? List.of() : waiting);
+                    locks.clear();
+                    waiting.clear();
+                }
+                case SAMPLE -> {
+                    if (!DeviceHistory.point(line.tuple()).equals(point)) {
+                        continue;
+                    }
+                    Value value = requireNonNull(line.tuple()).get(1);
+                    if (device.isBroken(line)) {
+                        reading = null;
+                    } else if (loggedUs.containsKey(line)) {
+                        waiting.clear();
+                        reading = value;
+                    } else if (reading == null || !reading.isWithin(deadband, value)) {
+                        waiting.add(line);
+                        reading = value;
+                    }
+                }
+                default -> {}
+            }
+        }
+        heldBack.addAll(locks.isEmpty() ? List.of() : waiting);
+        return heldBack;
     }
 
     private boolean wasTold(Step step, boolean dated) {
