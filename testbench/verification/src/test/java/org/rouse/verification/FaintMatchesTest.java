@@ -74,7 +74,10 @@ class FaintMatchesTest {
     }
 
     private static Story doubted(Story story, double ms) {
-        story.txn(ms).rule("purge").doubt(new Attempt.Doubt(false, true, List.of(CO2))).abort("missed");
+        story.txn(ms)
+                .rule("purge")
+                .doubt(new Attempt.Doubt(false, true, List.of(CO2)))
+                .abort("missed");
         return story;
     }
 }

@@ -38,7 +38,9 @@ class AlternativeValuesTest {
 
     @Test
     void aValueOfALineWithNoAlternativesFiresAgainWhenItComesBack() {
-        Stage stage = stage("rd any a/probe-* (\"v\", _); rd a/switch (\"v\", ?x)").sample(18_000, "a/switch", 3, "").sample(21_000, "a/switch", 1, "");
+        Stage stage = stage("rd any a/probe-* (\"v\", _); rd a/switch (\"v\", ?x)")
+                .sample(18_000, "a/switch", 3, "")
+                .sample(21_000, "a/switch", 1, "");
 
         assertThat(stage.play(90).commits("follow")).hasSize(2);
     }
@@ -47,7 +49,10 @@ class AlternativeValuesTest {
     void aMatchThatEndsWhileTheFitDevicesValueIsDueIsMissed() {
         Stage stage = faulty().sample(30_000, "a/switch", 0, "");
 
-        assertThat(stage.play(90).attempts("follow")).map(Played::story).hasSize(2).endsWith("missed");
+        assertThat(stage.play(90).attempts("follow"))
+                .map(Played::story)
+                .hasSize(2)
+                .endsWith("missed");
     }
 
     @Test

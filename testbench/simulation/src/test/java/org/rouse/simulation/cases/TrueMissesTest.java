@@ -25,7 +25,10 @@ class TrueMissesTest {
             stage.sample(10_000 + 100 * step, "a/probe", step % 2 == 0 ? 9 : 0, "");
         }
 
-        assertThat(stage.play(60).attempts("vent")).map(Played::story).hasSize(5).containsOnly("missed");
+        assertThat(stage.play(60).attempts("vent"))
+                .map(Played::story)
+                .hasSize(5)
+                .containsOnly("missed");
     }
 
     /** The probes join one after another, so the token goes before the last of them is heard. */
@@ -40,6 +43,7 @@ class TrueMissesTest {
             stage.device("a/probe-" + number, "sensor", "1");
         }
 
-        assertThat(stage.play(60).record().transactions()).anyMatch(attempt -> attempt.doubt().mayHaveMissed());
+        assertThat(stage.play(60).record().transactions())
+                .anyMatch(attempt -> attempt.doubt().mayHaveMissed());
     }
 }

@@ -85,7 +85,9 @@ final class HonestDoubt {
             if (rule.when().stream().map(Line::bag).noneMatch(bag::equals)) {
                 return "names " + bag + " as unheard, which its `when` does not read";
             }
-            if (!wasUnheard(bag, fromUs, untilUs) && !isStillAsked(rule, matches, attempt, bag) && !hadYetToJoin(matches, attempt, bag)) {
+            if (!wasUnheard(bag, fromUs, untilUs)
+                    && !isStillAsked(rule, matches, attempt, bag)
+                    && !hadYetToJoin(matches, attempt, bag)) {
                 return "names " + bag + " as unheard, and nothing kept it from being heard";
             }
         }
@@ -124,7 +126,10 @@ final class HonestDoubt {
     /** Whether a commit may have ended the match before the device's first join, until which nobody can hear it. */
     private boolean hadYetToJoin(@Nullable Matches matches, Attempt attempt, String bag) {
         DeviceHistory device = history.device(bag);
-        if (matches == null || !attempt.missed() || device == null || device.restores().isEmpty()) {
+        if (matches == null
+                || !attempt.missed()
+                || device == null
+                || device.restores().isEmpty()) {
             return false;
         }
         long joinedUs = device.restores().get(0).atUs();

@@ -87,7 +87,8 @@ final class RoomReadings {
 
     private List<Step> steps(Point point, boolean onlyLogged, boolean dated) {
         List<Step> steps = new ArrayList<>(List.of(Step.first(null)));
-        Set<DeviceLine> heldBack = point.deadband() == null ? Set.of() : heldBackForGood(point.name(), point.deadband());
+        Set<DeviceLine> heldBack =
+                point.deadband() == null ? Set.of() : heldBackForGood(point.name(), point.deadband());
         for (DeviceLine line : device.lines()) {
             if (line.event() == DeviceLine.Event.OFF || line.event() == DeviceLine.Event.WIPE) {
                 steps.add(new Step(line.atUs(), null, device.name(), 0, Spans.FOREVER_US, line));
