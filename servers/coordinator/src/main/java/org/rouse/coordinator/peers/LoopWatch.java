@@ -109,7 +109,7 @@ final class LoopWatch {
         meanWaitUs = waitedUs / SAMPLES;
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
         boolean wasStalling = stalling;
-        stalling = !full && late(LATEST_SAMPLES, STALLING_US) >= LATEST_SAMPLES / 2;
+        stalling = late(LATEST_SAMPLES, STALLING_US) >= LATEST_SAMPLES / 2 && !full;
         if (stalling && !wasStalling) {
             starvedNow.run();
         }

@@ -12,7 +12,11 @@ import org.rouse.platform.Loop;
  * log's messages and a {@code safety} rule's pass them however many they are. One cell's batches keep their order.
  */
 final class UnreadBatches {
-    private static final int READ_A_TURN = 4;
+    private static final int FEWEST_A_TURN = 4;
+    /** Each turn of the loop has a cost of its own, which a long queue must share among more. */
+    private static final int MOST_A_TURN = 32;
+
+    private static final int TURNS_TO_DRAIN = 8;
     /** Beyond this they are read as they come, so that the transport's own bound holds again. */
     private static final int MOST = 10_000;
 
@@ -64,7 +68,7 @@ final class UnreadBatches {
             reading = true;
             loop.execute(() -> {
                 reading = false;
-                read(READ_A_TURN);
+                read(Math.max(FEWEST_A_TURN, Math.min(MOST_A_TURN, queue.size() / TURNS_TO_DRAIN)));
             });
         }
     }

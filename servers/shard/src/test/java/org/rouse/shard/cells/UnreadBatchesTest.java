@@ -35,7 +35,7 @@ class UnreadBatchesTest {
         clock.execute(() -> read.add(-1));
         clock.advance(1);
 
-        assertThat(read.indexOf(-1)).isBetween(0, 4);
+        assertThat(read.indexOf(-1)).isBetween(0, 12);
     }
 
     @Test
