@@ -71,4 +71,4 @@ The parallel collector has no write barrier to speak of, but a full collection s
 
 The profile is flat. With the reactor it has the leader at 28%, the sockets at 16%, the compilers at 17%, applying the log at 15% and the disk at 10%. Within the leader no method has over 3% to itself; streams are 7%, and
 look-ups by name about 10%. Five streams became loops, which no run could show. A firing still allocates 250 kB, of which parsing the log is 11% and the sockets 13%.
-A factor of two needs a leader that works on numbered devices and mutable records, with no messages to itself. That was not built.
+A factor of two needs a leader that works on numbered devices and mutable records, with no messages to itself. That was not built. [Later work](coordinator-time.md) found that the path waits for memory, and dropped the longer beat.

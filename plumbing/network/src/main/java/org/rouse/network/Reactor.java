@@ -26,7 +26,7 @@ public final class Reactor implements AutoCloseable {
     /** A whole second, so that round times are the same on any clock that is made from the system's. */
     private static final long ORIGIN_NS = Math.floorDiv(System.nanoTime(), 1_000_000_000L) * 1_000_000_000L;
     /** How long work waits before it is worth another thread. */
-    private static final long PATIENCE_US = 3_000;
+    private static final long PATIENCE_US = 2_000;
 
     private static final long HURRIED_PATIENCE_US = 100;
     private static final long READ_EVERY_US = 200;

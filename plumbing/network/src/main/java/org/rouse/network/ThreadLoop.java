@@ -102,18 +102,13 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
         reactor.releaseGathered();
     }
 
-    @Override
-    public boolean isRushed() {
-        return reactor.pacer.gathers(nowUs());
-    }
-
     /**
      * Runs a short task, on any thread, that starts something whose cost is shared by all that has gathered, as a sync's is. Under a stream
      * of messages it waits for the next lot, unless somebody is in a hurry.
      */
     public void inCompany(Runnable task) {
         reactor.gather(task);
-        if (isRushed()) {
+        if (reactor.pacer.gathers(nowUs())) {
             punctually(COMPANY_US, reactor::releaseGathered);
         } else {
             reactor.releaseGathered();

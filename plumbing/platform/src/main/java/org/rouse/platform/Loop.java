@@ -26,11 +26,6 @@ public interface Loop {
     /** Says that somebody waits for what this node is about to send or hear, so for a moment it should gather nothing. */
     default void hurry() {}
 
-    /** Whether messages come in a stream and nobody is in a hurry, so that work is worth gathering for longer. */
-    default boolean isRushed() {
-        return false;
-    }
-
     Timer after(long delayUs, Runnable task);
 
     /** As {@link #after}, for a task that other nodes do at the same moment. A loop that naps between its tasks wakes for it. */

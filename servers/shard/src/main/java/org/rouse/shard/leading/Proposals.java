@@ -245,11 +245,8 @@ public final class Proposals {
         }
     }
 
-    /** A busy node leaves out every other beat, which halves its syncs and its messages to the others. */
     private void proposeOnTheBeat() {
-        if (open.periodUs > 2 * BEAT_US) {
-            proposeWithin(tenure.loop().isRushed() ? 2 * BEAT_US : BEAT_US);
-        }
+        proposeWithin(BEAT_US);
     }
 
     /** Events that are already queued on the loop get into the same entry. The wall clock only lines the beats up. */

@@ -58,11 +58,6 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
-    public boolean isRushed() {
-        return loop.isRushed();
-    }
-
-    @Override
     public Timer poll(long delayUs, Runnable task) {
         return loop.poll(delayUs, task);
     }
