@@ -45,12 +45,15 @@ Single runs of `benchmarks/overload`, on five cores of a busy machine whose spee
 | and several offers, half of the window for reports, and 50 ms | 147 | 0.8 s |
 | the same at 150 and 1,200 a second | 104, 82 | 0.7, 1.1 s |
 | At 1,200 an hour later, with all changes, on a busier machine | 33 | 1.4 s |
-| and samples admitted only as fast as rounds end (not kept) | 21 | 4.7 s |
+| and samples admitted only as fast as rounds end (not kept) | 21; 11 under the profiler | 4.7 s; 3.8 s |
+| or in its place up to 32 unread batches a turn, and no longer four. TLS had become cheaper too, and the machine quieter. | 203 | 0.7 s |
+| the same at 400 a second, on a new seed | 150 | 0.8 s |
 | Gateways at three tenths, 60 cells | 112; 7 once they had become cheaper, and so got less | 5.5 s; endless |
 | and faster strain, with rare heartbeats | 7 | endless |
 | and `FrameRation`, with the compiler's options | 95 | 2.0 s |
 | Coordinators at a quarter, 70 cells in five buildings, all changes | 94 | 1.0 s |
 | and the optimising compiler and background threads at nice 15 (not kept) | 146 | 2.1 s |
+| Without that, on a new seed and the newest build, whose quarter is a seventh smaller | 69 | 2.1 s |
 
 The two gateway runs at 7 a second missed the action bound. No other failed a check.
 
@@ -62,7 +65,7 @@ A lower priority gave more commits, but also stalls of over a second, by guess w
 ## What is left
 
 - Compiling, collecting and snapshots take half of a starved coordinator's time, and no window limits them.
-- Each report that waits still costs the leader the release of its offer, and of its lapse. At ten times its capacity that alone filled it for the first 8 s, until the sensors stopped offering. A gateway cannot release one, since the number must be spent in the log.
+- Each report that waits still costs the leader the release of its offer, and of its lapse. At ten times its capacity they were half of the items that it read in the first 8 s, until the sensors stopped offering. A gateway cannot release one, since the number must be spent in the log.
 - A vote needs all of its device's samples logged, so nearly every event is logged, served or not.
 - An offer's age allows both for its batch's transit and for the leader's worst lateness. That may be why a slow `safety` firing asks its detector again.
 - Near its capacity a leader served only 59% to 67% of a load that it later outran. Its first seconds go on the queue from before the limit, and on cold code.
