@@ -9,3 +9,8 @@ Nobody types ten thousand rows, so a site that cannot be imported is not tried.
 - **RDF4J's Turtle parser,** without its JSON-LD, Jackson and Guava. Its jars have a folder of their own. At first it also brought older commons-io and commons-codec onto every class path, so those are excluded too. Its check of names refused the real model, which has one that ends in `%`.
 
 Of 104 variants of two real EDE files, as spreadsheets save them, one gave another result: a name with a decomposed accent. Names are now normalised.
+
+## Brick references that are not to a present value
+
+A reference may name another property with `read-property`. That was ignored, so a setpoint for an output's `relinquish-default` became an actuator that would have commanded the output itself. Such a point is now left unmapped, with a note.
+A controller's UDP port was dropped too, and two commands of one object failed the whole import with a line of a table that was never written.

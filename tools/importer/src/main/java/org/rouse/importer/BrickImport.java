@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,10 +38,14 @@ public final class BrickImport {
     private static final Pattern OBJECT =
             Pattern.compile("bacnet://([0-9]{1,7})/([A-Za-z-]+), ?([0-9]{1,7})(/present-value)?");
 
+    private static final Pattern PRESENT_VALUE = Pattern.compile("(?i)(PropertyIdentifier.)?present.?value|85");
+
     private final BrickModel model;
     private final SiteDraft draft;
     /** By the numbers of their controllers. */
     private final Map<String, BacnetAddress> addresses = new HashMap<>();
+
+    private final Set<Mapping> commanded = new HashSet<>();
 
     private record Mapping(int device, BacnetType type, int instance) {}
 
@@ -136,7 +142,12 @@ public final class BrickImport {
             return new DraftPoint(name, isA(point, ACTUATOR), isA(point, BOOLEAN), cells);
         }
         cells.put("bacnet_object", mapping.type + " " + mapping.instance);
-        return new DraftPoint(name, isA(point, ACTUATOR) && !mapping.type.isInput(), mapping.type.isBinary(), cells);
+        boolean commands = isA(point, ACTUATOR) && !mapping.type.isInput();
+        boolean isActuator = commands && commanded.add(mapping);
+        if (commands && !isActuator) {
+            draft.note("Made sensors of points whose object an earlier point commands", name);
+        }
+        return new DraftPoint(name, isActuator, mapping.type.isBinary(), cells);
     }
 
     private Optional<Mapping> mapping(Value point) {
@@ -151,6 +162,10 @@ public final class BrickImport {
                                     + controller
                                             .map(each -> model.names(each, "device-instance"))
                                             .orElse("") + "/" + identifier;
+                    String property = model.names(reference, "read-property");
+                    if (!property.isEmpty() && !PRESENT_VALUE.matcher(property).matches()) {
+                        uri += "/" + property;
+                    }
                     Matcher parts = OBJECT.matcher(uri);
                     Optional<Mapping> mapping = (parts.matches()
                                     ? BacnetType.named(parts.group(2))
@@ -170,15 +185,20 @@ public final class BrickImport {
 
     private void noteAddress(Value controller) {
         model.related(controller, "hasPort")
-                .map(port -> model.names(port, "ip-address"))
-                .map(text -> !text.matches("\\p{XDigit}{8}")
-                        ? text
-                        : IntStream.range(0, 4)
-                                .mapToObj(octet -> "" + HexFormat.fromHexDigits(text, 2 * octet, 2 * octet + 2))
-                                .collect(Collectors.joining(".")))
-                .flatMap(text -> UdpAddress.parse(text).stream())
+                .flatMap(port -> address(port).stream())
                 .forEach(host ->
                         addresses.putIfAbsent(model.names(controller, "device-instance"), BacnetAddress.of(host)));
+    }
+
+    private Optional<UdpAddress> address(Value port) {
+        String text = model.names(port, "ip-address");
+        String ip = !text.matches("\\p{XDigit}{8}")
+                ? text
+                : IntStream.range(0, 4)
+                        .mapToObj(octet -> "" + HexFormat.fromHexDigits(text, 2 * octet, 2 * octet + 2))
+                        .collect(Collectors.joining("."));
+        String number = model.names(port, "bacnet-ip-udp-port");
+        return UdpAddress.parse(number.isEmpty() ? ip : ip + ":" + number);
     }
 
     private boolean isA(Value thing, Pattern classes) {

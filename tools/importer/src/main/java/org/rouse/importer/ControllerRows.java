@@ -17,15 +17,15 @@ import org.rouse.rules.Limits;
 
 /** Makes a device of each BACnet controller. No actuator gets an initial value, so applying the site moves nothing. */
 public final class ControllerRows {
+    static final String OTHER_TYPES = "Left out objects that are not analog, binary or multi-state";
+
     private ControllerRows() {}
 
     public static void add(ListedController controller, SiteDraft draft) {
         String name = controller.name().isBlank() ? "controller-" + controller.device() : controller.name();
         controller
                 .otherTypes()
-                .forEach((type, count) -> draft.note(
-                        "Left out objects that are not analog, binary or multi-state",
-                        count + " of type " + type + " in " + name));
+                .forEach((type, count) -> draft.note(OTHER_TYPES, count + " of type " + type + " in " + name));
         if (controller.objects().isEmpty()) {
             draft.note("Left out controllers with no object that can be a point", name);
             return;

@@ -99,7 +99,14 @@ public final class EdeImport {
             return;
         }
         int device = row.whole(DEVICE, 0, BacnetLink.LAST_INSTANCE);
-        int type = row.text(TYPE).equalsIgnoreCase("device")
+        boolean isDevice = row.text(TYPE).equalsIgnoreCase("device");
+        if (!isDevice
+                && row.text(TYPE).matches("[A-Za-z][A-Za-z_ -]+")
+                && BacnetType.named(row.text(TYPE)).isEmpty()) {
+            draft.note(ControllerRows.OTHER_TYPES, "the " + row.text(TYPE) + " on line " + row.line());
+            return;
+        }
+        int type = isDevice
                 ? ObjectId.DEVICE
                 : BacnetType.named(row.text(TYPE))
                         .map(named -> named.code)
@@ -132,8 +139,10 @@ public final class EdeImport {
     }
 
     private boolean isCommandable(Row row, BacnetType type) {
-        Optional<String> column = COMMANDABLE.stream().filter(row::has).findFirst();
-        boolean isCommandable = column.map(row::truth).orElse(type.isOutput());
+        Optional<String> column = COMMANDABLE.stream()
+                .filter(each -> !row.text(each).matches("-*"))
+                .findFirst();
+        boolean isCommandable = column.map(each -> allowsWrites(row, each)).orElse(type.isOutput());
         if (!type.isInput() && !type.isOutput()) {
             if (column.isEmpty()) {
                 draft.note(
@@ -146,6 +155,11 @@ public final class EdeImport {
             }
         }
         return isCommandable;
+    }
+
+    /** The letters for read, write and command stand for no, yes and yes. */
+    private static boolean allowsWrites(Row row, String column) {
+        return row.text(column).matches("(?i)[rwc]") ? !row.text(column).equalsIgnoreCase("r") : row.truth(column);
     }
 
     /** Some makers write the unit itself in place of its number. */

@@ -101,6 +101,51 @@ class ImportTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "bacnet:Relinquish_Default, false",
+        "'\"reliability\"', false",
+        "bacnet:Present_Value, true",
+        "'\"present-value\"', true"
+    })
+    void aBrickPointIsMappedToAnObjectOnlyIfItIsItsPresentValue(String property, boolean isMapped) throws IOException {
+        String model = BRICK.replace("bacnet:objectOf :c", "bacnet:objectOf :c ; ref:read-property " + property);
+        BrickImport.read(Files.writeString(folder.resolve("ward.ttl"), model), draft);
+
+        assertThat(requireNonNull(written().device("b/damper")).wiring() != null)
+                .isEqualTo(isMapped);
+    }
+
+    @Test
+    void aBrickControllerKeepsItsUdpPort() throws IOException {
+        String model = BRICK.replace("[ bacnet:ip-address", "[ bacnet:bacnet-ip-udp-port 47809 ; bacnet:ip-address");
+        BrickImport.read(Files.writeString(folder.resolve("ward.ttl"), model), draft);
+
+        assertThat(requireNonNull(written().device("b/damper")).labels())
+                .containsEntry("bacnet_host", "10.0.4.21:47809");
+    }
+
+    @Test
+    void aSecondBrickCommandOfOneObjectIsASensor() throws IOException {
+        String model = BRICK + BRICK.substring(BRICK.indexOf(":position a")).replace(":position", ":twin");
+        BrickImport.read(Files.writeString(folder.resolve("ward.ttl"), model), draft);
+
+        assertThat(requireNonNull(written().device("b/damper")).points())
+                .map(Point::role)
+                .containsExactly(Point.Role.ACTUATOR, Point.Role.SENSOR);
+    }
+
+    @Test
+    void anEdeListMayNameItsTypesAndGiveAccessInLetters() throws IOException {
+        String rows = "k;21;Week;schedule;1\nk;21;a;analog-value;1;;;;R\nk;21;b;AV;2;;;;W\nk;21;c;AV;3;;;;-\n";
+        EdeImport.read(Files.writeString(folder.resolve("EDE.csv"), EDE + rows), draft);
+
+        assertThat(requireNonNull(written().device("b/controller-21")).points())
+                .map(Point::role)
+                .containsExactly(Point.Role.SENSOR, Point.Role.ACTUATOR, Point.Role.SENSOR);
+        assertThat(draft.briefNotes()).anyMatch(note -> note.contains("the schedule on line 10"));
+    }
+
+    @ParameterizedTest
     @CsvSource({"':a :b ; .', 1, 'ward.ttl:14: this is not Turtle'", "'[ :b ', 100000, nested too deeply"})
     void aFileThatIsNoTurtleIsAMistake(String text, int times, String cause) throws IOException {
         Path file = Files.writeString(folder.resolve("ward.ttl"), BRICK + text.repeat(times));
