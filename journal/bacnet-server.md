@@ -23,4 +23,12 @@ Writers are off by default for the same reason. A write needs a listed address a
 ## Repeats
 
 An invoke id has 8 bits, and some tools begin at the same id each time they run. A key made from the sender, the id and the bytes would survive a restart, but the cluster keeps keys for ten minutes, and "55, NULL, 55" would lose its last write while acknowledging it.
-So keys are random, and a repeat is known only until the id is used for something else, or for 30 s. A repeat across a restart is a second hold of the same owner and value, which only restarts its time.
+So keys are random, and a repeat is known only until the id is used for something else, or for 30 s.
+
+At first a repeat across a restart was a second hold, which seemed only to restart its time. It could also undo a release or a newer hold that came between, or be refused as busy after it had committed. The service restarts in 2 s, well within a client's retries.
+Now each write's transaction is a small file from before it is sent until it is forgotten. One file for all would be rewritten whole at each write, and a log would need compacting. The files are not synced, since no client retries through a machine's boot.
+
+## A paused building
+
+A paused building answers every look with the bags and health that it had as it stopped. On real processes a front end showed 450 ppm with no flag while the sensor stood at 900, and a write got no answer at all.
+The server now takes the building's `paused` or `halted` alarm, shelved or not, to mean that its values are unknown, and answers writes with `device-busy`.

@@ -83,3 +83,6 @@ class BacnetTest(ClusterCase):
         until("the override", lambda: self.plant() == [30, 55, 20])
         self.assertIn("acknowledged", self.front_end(self.server_port, DAMPER, "null"))
         self.await_plant(30, 20)
+
+        self.rouse("pause", "h", "--why", "a test")
+        until("a paused building's reading to be doubted", lambda: "co2 ppm: 500, fault" in self.front_end(self.server_port))

@@ -67,7 +67,8 @@ public final class BacnetExporter {
         this.workers = workers;
         this.log = log;
         numbers = new ObjectNumbers(choices.numbers);
-        server = new SiteDeviceServer(choices.device, choices.writers, this::submit, loop, node::send);
+        RecentWrites recent = new RecentWrites(Path.of(choices.numbers + ".writes"), loop, log);
+        server = new SiteDeviceServer(choices.device, choices.writers, this::submit, recent, loop, node::send);
     }
 
     /** It answers nothing until it knows the site, or a front end would take its objects for deleted. It ends if the cluster turns its token away. */
@@ -93,9 +94,7 @@ public final class BacnetExporter {
     }
 
     private void look(Status status) throws IOException {
-        List<OpenAlarm> open = alarms.read(status).values().stream()
-                .filter(alarm -> alarm.shelved() == null)
-                .toList();
+        List<OpenAlarm> open = List.copyOf(alarms.read(status).values());
         if (status.siteVersion() != siteVersion) {
             loop.execute(server::siteIsOutdated);
             Map<ObjectId, ServedObject> served =

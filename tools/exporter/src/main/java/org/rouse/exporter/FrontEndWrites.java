@@ -45,6 +45,7 @@ final class FrontEndWrites {
     private final Set<String> writers;
     private final SiteView view;
     private final Submitter submitter;
+    private final RecentWrites recent;
     private final Map<Invocation, Order> remembered = new HashMap<>();
     private final Map<String, Queue<Order>> queues = new HashMap<>();
     private int waiting;
@@ -63,7 +64,11 @@ final class FrontEndWrites {
         UNKNOWN
     }
 
-    private record Invocation(BacnetAddress client, int invoke) {}
+    private record Invocation(BacnetAddress client, int invoke) {
+        String fileName() {
+            return (client + " " + invoke).replaceAll("[ :]", "-");
+        }
+    }
 
     private static final class Order {
         final Invocation invocation;
@@ -99,11 +104,13 @@ final class FrontEndWrites {
         }
     }
 
-    FrontEndWrites(Loop loop, Set<String> writers, SiteView view, Submitter submitter) {
+    FrontEndWrites(Loop loop, Set<String> writers, SiteView view, Submitter submitter, RecentWrites recent) {
         this.loop = loop;
         this.writers = writers;
         this.view = view;
         this.submitter = submitter;
+        this.recent = recent;
+        loop.execute(recent::load);
     }
 
     /** While a newer site is in force than the one shown, any point may have been closed. */
@@ -113,7 +120,7 @@ final class FrontEndWrites {
 
     /** A client that uses an invoke id for something else is done with the write that had it. */
     void reused(BacnetAddress client, int invoke) {
-        remembered.remove(new Invocation(client, invoke));
+        forget(new Invocation(client, invoke));
     }
 
     void write(
@@ -126,17 +133,40 @@ final class FrontEndWrites {
         Order order = remembered.get(invocation);
         Optional<BacnetError> objection = objection(from, point, write);
         if (order == null || !order.write.equals(write)) {
-            if (objection.isPresent()) {
-                answer.accept(objection);
-                return;
+            Transaction beforeRestart = recent.recall(invocation.fileName(), write);
+            if (beforeRestart == null) {
+                forget(invocation);
+                if (objection.isPresent()) {
+                    answer.accept(objection);
+                    return;
+                }
             }
             order = new Order(invocation, write, answer, () -> transaction(from, point, write));
+            order.transaction = beforeRestart;
             remembered.put(invocation, order);
+            forgetLater(order);
         }
         if (order.fate == Fate.UNKNOWN && objection.isEmpty()) {
             enqueue(order, point.subject());
         }
         order.answerIfKnown();
+    }
+
+    private boolean isRemembered(Order order) {
+        return order.equals(remembered.get(order.invocation));
+    }
+
+    private void forgetLater(Order order) {
+        order.forgetting = loop.after(REPEATS_WITHIN_US, () -> {
+            if (isRemembered(order)) {
+                forget(order.invocation);
+            }
+        });
+    }
+
+    private void forget(Invocation invocation) {
+        remembered.remove(invocation);
+        recent.forget(invocation.fileName());
     }
 
     private Optional<BacnetError> objection(BacnetAddress from, ServedPoint point, WriteProperty write) {
@@ -159,6 +189,7 @@ final class FrontEndWrites {
         }
         boolean isBusy = !knowsTheSite
                 || view.isStale(point.subject())
+                || view.standsStill(point.subject())
                 || waiting >= MOST_WAITING
                 || remembered.size() >= MOST_REMEMBERED;
         return isBusy ? Optional.of(BacnetError.DEVICE_BUSY) : Optional.empty();
@@ -212,11 +243,14 @@ final class FrontEndWrites {
         if (order.transaction == null) {
             order.transaction = order.drafter.get();
         }
+        if (isRemembered(order)) {
+            recent.save(order.invocation.fileName(), order.write, order.transaction);
+        }
         submitter.submit(
                 order.transaction, device, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
                     order.fate = fate;
                     order.answerIfKnown();
-                    order.forgetting = loop.after(REPEATS_WITHIN_US, () -> remembered.remove(order.invocation, order));
+                    forgetLater(order);
                     waiting--;
                     queue.remove();
                     runFirst(queue, device);

@@ -53,7 +53,7 @@ sealed interface ServedObject permits ServedPoint, ServedObject.DeviceHealth, Se
                     Tag.ofUnsigned(1L + HEALTHS.indexOf(HEALTHS.contains(health) ? health : "unknown")),
                     texts(alarms),
                     !alarms.isEmpty(),
-                    false,
+                    view.standsStill(subject),
                     false,
                     Map.of(
                             PropertyRef.NUMBER_OF_STATES,

@@ -86,6 +86,7 @@ record ServedPoint(ListedPoint listed) implements ServedObject {
                     List.of(tag(device.base().get(listed.point().name()))));
         }
         boolean isUnknown = value == null
+                || view.standsStill(subject())
                 || !HEARD.contains(device.health())
                 || (isActuator() && device.health().equals("fault"));
         return new ObjectState(

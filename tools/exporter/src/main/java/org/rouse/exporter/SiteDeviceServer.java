@@ -41,12 +41,13 @@ final class SiteDeviceServer {
             int number,
             Set<String> writers,
             FrontEndWrites.Submitter submitter,
+            RecentWrites recent,
             Loop loop,
             BiConsumer<BacnetAddress, Apdu> network) {
         this.loop = loop;
         self = new IAm(number, Apdu.LARGEST_BYTES, IAm.SENDS_SEGMENTS, VENDOR);
         view = new SiteView(loop);
-        writes = new FrontEndWrites(loop, writers, view, submitter);
+        writes = new FrontEndWrites(loop, writers, view, submitter, recent);
         objects = new SiteObjects(self, view, writes);
         server = new ObjectServer(self, objects, BacnetExporter.MOST_OBJECTS, loop, network);
         loop.execute(this::watchForStaleness);
@@ -104,7 +105,9 @@ final class SiteDeviceServer {
     }
 
     private void noteStaleness(String building) {
-        if (view.isStale(building) ? staleBuildings.add(building) : staleBuildings.remove(building)) {
+        if (view.isStale(building) || view.standsStill(building)
+                ? staleBuildings.add(building)
+                : staleBuildings.remove(building)) {
             subjectsByBuilding.getOrDefault(building, List.of()).forEach(this::changed);
         }
     }

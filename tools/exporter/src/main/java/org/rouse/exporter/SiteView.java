@@ -19,11 +19,14 @@ final class SiteView {
     /** A leader is replaced in far less. */
     static final long STALE_AFTER_US = 10_000_000;
 
+    private static final Set<String> STILLING_KINDS = Set.of("paused", "halted");
+
     private final Loop loop;
     private final Map<String, Shown> devices = new HashMap<>();
     private final Map<String, Long> heardUs = new HashMap<>();
     private Map<String, List<OpenAlarm>> alarmsByBuilding = Map.of();
     private Map<String, List<OpenAlarm>> alarmsBySubject = Map.of();
+    private Set<String> stillBuildings = Set.of();
 
     /** A device, with the base value and the present value of each point. */
     record Shown(String health, Map<String, Object> base, Map<String, Object> present, List<Hold> holds) {
@@ -42,7 +45,15 @@ final class SiteView {
                 device.name(), new Shown(device.health(), Device.byPoint(device.tuples()), present, device.holds()));
     }
 
-    void take(Collection<OpenAlarm> alarms) {
+    void take(Collection<OpenAlarm> open) {
+        stillBuildings = open.stream()
+                .filter(alarm -> alarm.active()
+                        && STILLING_KINDS.contains(alarm.kind())
+                        && alarm.subject().equals(alarm.building()))
+                .map(OpenAlarm::building)
+                .collect(Collectors.toSet());
+        List<OpenAlarm> alarms =
+                open.stream().filter(alarm -> alarm.shelved() == null).toList();
         alarmsByBuilding = alarms.stream().collect(Collectors.groupingBy(OpenAlarm::building));
         alarmsBySubject = alarms.stream().collect(Collectors.groupingBy(OpenAlarm::subject));
     }
@@ -58,6 +69,11 @@ final class SiteView {
     boolean isStale(String name) {
         Long atUs = heardUs.get(Names.building(name));
         return atUs == null || loop.nowUs() - atUs > STALE_AFTER_US;
+    }
+
+    /** A paused or halted building still answers, but with the readings and health that it had as it stopped. */
+    boolean standsStill(String name) {
+        return stillBuildings.contains(Names.building(name));
     }
 
     Shown device(String name) {

@@ -50,21 +50,34 @@ class SiteDeviceServerTest {
     private static final ObjectId HEALTH = new ObjectId(13, 1);
     private static final ObjectId ALARMS = new ObjectId(0, 1);
 
-    private final VirtualClock clock = new VirtualClock(0);
+    private long startUs;
+    private VirtualClock clock;
     private final List<Apdu> sent = new ArrayList<>();
     private final List<Transaction> submitted = new ArrayList<>();
     private final Queue<Consumer<Fate>> running = new ArrayDeque<>();
-    private final SiteDeviceServer server = new SiteDeviceServer(
-            9,
-            Set.of("10.0.0.5", "10.0.0.6"),
-            (transaction, device, why, untilUs, then) -> {
-                submitted.add(transaction);
-                running.add(then);
-            },
-            clock,
-            (to, apdu) -> sent.add(apdu));
+    private final List<String> logged = new ArrayList<>();
+    private final Path recentWrites;
+    private SiteDeviceServer server;
 
-    SiteDeviceServerTest() {
+    SiteDeviceServerTest(@TempDir Path folder) {
+        recentWrites = folder.resolve("writes");
+        start();
+    }
+
+    /** The timers of an earlier server end with its clock. */
+    private void start() {
+        clock = new VirtualClock(startUs);
+        server = new SiteDeviceServer(
+                9,
+                Set.of("10.0.0.5", "10.0.0.6"),
+                (transaction, device, why, untilUs, then) -> {
+                    submitted.add(transaction);
+                    running.add(then);
+                },
+                new RecentWrites(recentWrites, clock, logged::add),
+                clock,
+                (to, apdu) -> sent.add(apdu));
+        clock.advance(0);
         List<ListedPoint> points = ListedPoint.readAll(
                 "device,point,role,type,min,max,bacnet_open_s\nh/d,open,actuator,number,0,100,600\nh/d,closed,actuator,number");
         server.show(
@@ -107,6 +120,72 @@ class SiteDeviceServerTest {
 
         assertThat(submitted).hasSize(2).containsOnly(submitted.get(0));
         assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.OPERATIONAL_PROBLEM));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 55, false, 1", "31, 55, false, 2", "5, 56, false, 2", "5, 55, true, 2"})
+    void aRestartedServerGivesARepeatItsFirstKeyAndAnyOtherWriteANewOne(
+            int downS, float value, boolean idIsReused, int transactions) {
+        write(DESK, 0, Tag.ofReal(55), 8);
+        if (idIsReused) {
+            assertThat(read(OPEN, PropertyRef.PRESENT_VALUE)).hasSize(1);
+        }
+        running.clear();
+        startUs = downS * 1_000_000L;
+        start();
+
+        write(DESK, 0, Tag.ofReal(value), 8);
+        running.remove().accept(Fate.COMMITTED);
+        clock.advance(FrontEndWrites.REPEATS_WITHIN_US);
+
+        assertThat(Set.copyOf(submitted)).hasSize(transactions);
+        assertThat(sent).containsExactly(new Apdu.SimpleAck(0, WriteProperty.SERVICE));
+        assertThat(recentWrites).isEmptyDirectory();
+    }
+
+    @Test
+    void aRestartedServerDoesNotRefuseAWriteThatMayHaveCommitted() {
+        write(DESK, 1, Tag.ofReal(55), 8);
+        start();
+        server.siteIsOutdated();
+
+        write(DESK, 1, Tag.ofReal(55), 8);
+
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void aWriteThatCannotBeSavedStillRuns() throws IOException {
+        Files.writeString(recentWrites, "no folder");
+
+        write(DESK, 1, Tag.ofReal(55), 8);
+
+        assertThat(submitted).hasSize(1);
+        assertThat(logged).singleElement().asString().contains("cannot be used");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"paused", "halted"})
+    void theValuesOfABuildingThatTakesNoSamplesHaveTheFaultFlag(String kind) {
+        subscribe(OPEN, SubscribeCov.Notices.UNCONFIRMED);
+        server.take(List.of(new OpenAlarm("c1", "h", kind, "h", "", null, 1)));
+        tell("ok", 20);
+        assertThat(read(HEALTH, PropertyRef.STATUS_FLAGS))
+                .containsExactly(Tag.ofBits(4, List.of(PropertyRef.FAULT_FLAG)));
+
+        server.take(List.of());
+        server.heardFrom("h");
+
+        assertThat(notices()).containsExactly("20.0", "20.0 fault", "20.0");
+    }
+
+    @Test
+    void aWriteToAPausedBuildingIsRefusedAtOnce() {
+        server.take(List.of(new OpenAlarm("c1", "h", "paused", "h", "", null, 1)));
+
+        write(DESK, 1, Tag.ofReal(1), 8);
+
+        assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.DEVICE_BUSY));
     }
 
     @Test
