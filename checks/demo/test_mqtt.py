@@ -19,7 +19,7 @@ class BridgeTest(DemoCase):
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
-        cls.port = str(free_port())
+        cls.port, cls.password_port = str(free_port()), str(free_port())
         for command in (
                 "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=broker"
                 " -addext subjectAltName=IP:127.0.0.1",
@@ -29,6 +29,7 @@ class BridgeTest(DemoCase):
         (cls.scratch / "password").write_text("secret\n")
         (cls.scratch / "broker.conf").write_text(
             f"user {pwd.getpwuid(os.geteuid()).pw_name}\npassword_file users\n"
+            f"listener {cls.password_port} 127.0.0.1\ncertfile ca.pem\nkeyfile key.pem\n"
             f"listener {cls.port} 127.0.0.1\ncertfile ca.pem\nkeyfile key.pem\ncafile client.pem\nrequire_certificate true\n")
         cls.login = ["-h", "127.0.0.1", "-p", cls.port, "--cafile", "ca.pem", "-u", "site", "-P", "secret", "-q", "1",
                      "--cert", "client.pem", "--key", "client.key"]
@@ -45,11 +46,11 @@ class BridgeTest(DemoCase):
         self.broker = self.start("broker", MOSQUITTO, "-c", "broker.conf")
         self.broker.printed("running")
 
-    def start_bridge(self, role, *options, host="127.0.0.1", trust=("--broker-ca", "ca.pem"),
+    def start_bridge(self, role, *options, host="127.0.0.1", port=None, trust=("--broker-ca", "ca.pem"),
                      proof=("--client-certificate", "client.pem", "--client-key", "client.key")):
         self.token_name = f"{role}-{os.urandom(4).hex()}"
         token = self.rouse("token", "create", self.token_name, "--role", role)["secret"]
-        return self.start("bridge", self.launcher, "mqtt", f"mqtts://{host}:{self.port}", *trust, *proof, "--user", "site",
+        return self.start("bridge", self.launcher, "mqtt", f"mqtts://{host}:{port or self.port}", *trust, *proof, "--user", "site",
                           "--password-file", "password", *self.cluster, *options, env=os.environ | {"ROUSE_TOKEN": token})
 
     def listen(self):
@@ -167,6 +168,15 @@ class BridgeTest(DemoCase):
         self.heard.printed("^rouse/status online$")
         self.publish("afterwards", f'put {FAN} ("speed", 17)')
         self.assertEqual(self.answers("afterwards")[0]["outcome"], "committed")
+
+    def test_a_broker_that_asks_only_for_a_password_needs_no_certificate(self):
+        self.start_bridge("viewer", port=self.password_port, proof=())
+        self.listen()
+        self.heard.printed("^rouse/readings/")
+
+    def test_one_file_may_have_both_the_certificate_and_its_key(self):
+        (self.scratch / "both.pem").write_text("".join((self.scratch / name).read_text() for name in ("client.key", "client.pem")))
+        self.start_bridge("viewer", proof=("--client-certificate", "both.pem", "--client-key", "both.pem")).printed("is online")
 
     def test_a_broker_that_cannot_be_trusted_is_refused(self):
         for options, why in ({"trust": ()}, "certif"), ({"host": "localhost"}, "localhost"), ({"proof": ()}, ""):

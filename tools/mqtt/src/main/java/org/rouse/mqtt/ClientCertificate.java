@@ -1,5 +1,6 @@
 package org.rouse.mqtt;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -12,13 +13,17 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 
 /** The PEM files with which the bridge proves itself to a broker. */
 public record ClientCertificate(Path chain, Path key) {
     private static final Pattern PLAIN_KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+    private static final Pattern CERTIFICATE =
+            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
     /** No error quotes the key. */
     KeyManagerFactory load() throws IOException {
@@ -27,7 +32,13 @@ public record ClientCertificate(Path chain, Path key) {
             throw new IOException(key
                     + " is not an unencrypted PKCS #8 key; convert it with: openssl pkcs8 -topk8 -nocrypt -in FILE");
         }
-        try (InputStream text = Files.newInputStream(chain)) {
+        // One file often has the key too, at which Java's parser would stop.
+        String blocks = CERTIFICATE
+                .matcher(Files.readString(chain, StandardCharsets.ISO_8859_1))
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.joining("\n"));
+        try (InputStream text = new ByteArrayInputStream(blocks.getBytes(StandardCharsets.ISO_8859_1))) {
             Certificate[] certificates = CertificateFactory.getInstance("X.509")
                     .generateCertificates(text)
                     .toArray(Certificate[]::new);
