@@ -42,3 +42,16 @@ A reading is sent again half way through its time-out. A write never is, because
 ## Figures
 
 They are in `docs/bacnet.md`. The start is bound by the 360 samples a second that a gateway may send: 10,000 points need 28 s.
+
+## Against other stacks
+
+These were run once, on loopback, and are not in CI. None found a fault.
+
+| peer | what worked |
+|---|---|
+| bacnet-stack's `bacgateway`, as BBMD and router | Registering as a foreign device, and finding and reading the Device objects behind the router. They have no points. |
+| Its `bacserv`, found through that BBMD | Discovery, and timed holds of an analog, a binary and a multi-state output. |
+| Its `bacepics`, through that BBMD | Finding `rouse bacnet`, and reading all its objects. |
+| A router written on npm's codec, with a controller of 701 points behind it | Answers in segments of 480 bytes, all 700 readings, and a hold. npm's client also joined the segments of the server's list of objects. |
+
+Neither stack was got to send segments by itself, so only the bytes of those that the gateway took were independent, and not their pacing.

@@ -105,9 +105,8 @@ final class SiteDeviceServer {
     }
 
     private void noteStaleness(String building) {
-        if (view.isStale(building) || view.standsStill(building)
-                ? staleBuildings.add(building)
-                : staleBuildings.remove(building)) {
+        boolean isStale = view.isStale(building) || view.standsStill(building);
+        if (isStale ? staleBuildings.add(building) : staleBuildings.remove(building)) {
             subjectsByBuilding.getOrDefault(building, List.of()).forEach(this::changed);
         }
     }
