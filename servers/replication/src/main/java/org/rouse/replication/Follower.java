@@ -28,6 +28,9 @@ final class Follower {
     private static final long REPORT_US = 150_000;
 
     private static final long STREAM_GAP_US = 45_000;
+    /** More gain nothing, and would hold up the loop and put off snapshots. */
+    private static final int LARGEST_BATCH = 12;
+
     private static final int APPENDS_OF_A_STREAM = 32;
 
     private final String leader;
@@ -96,7 +99,9 @@ final class Follower {
         appendedUs = nowUs;
         appendsInARow = continues ? Math.min(appendsInARow + 1, APPENDS_OF_A_STREAM) : 0;
         // A waiting client would notice the whole of a batch that it came behind.
-        return appendsInARow == APPENDS_OF_A_STREAM && !append.getHurried();
+        return appendsInARow == APPENDS_OF_A_STREAM
+                && !append.getHurried()
+                && append.getCommitIndex() - raft.commitIndex() < LARGEST_BATCH;
     }
 
     boolean isResting() {

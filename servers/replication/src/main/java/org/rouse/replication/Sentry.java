@@ -28,7 +28,7 @@ final class Sentry {
     private static final long BEAT_US = 100_000;
     private static final long LOOK_US = 50_000;
 
-    /** While a group has steady work, a lost node is worth noticing sooner. */
+    /** While a group has work, a lost node is worth noticing sooner. */
     private static final long KEEN_LOOK_US = 10_000;
 
     private static final long SILENCE_US = 400_000;
@@ -45,7 +45,6 @@ final class Sentry {
     private volatile long listeningSinceUs;
     private long beatDueUs = Long.MIN_VALUE;
     private boolean looking;
-    private boolean keen;
 
     private static final class Peer {
         final Set<Runnable> watchers = new LinkedHashSet<>();
@@ -157,9 +156,8 @@ final class Sentry {
         }
         if (isRound) {
             standIns.removeIf(standIn -> !standIn.look(nowUs));
-            keen = standIns.stream().anyMatch(standIn -> standIn.isAtWork(nowUs));
         }
-        long everyUs = keen ? KEEN_LOOK_US : LOOK_US;
+        long everyUs = standIns.isEmpty() ? LOOK_US : KEEN_LOOK_US;
         loop.after(everyUs - Math.floorMod(nowUs, everyUs), this::look);
     }
 

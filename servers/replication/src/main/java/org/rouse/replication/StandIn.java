@@ -13,11 +13,7 @@ final class StandIn {
     private static final long HELD_UP_AFTER_US = 100_000;
     private static final long LONGEST_US = 5_000_000;
 
-    /** One entry keeps a member awake for less. */
-    private static final long AT_WORK_AFTER_US = 1_000_000;
-
     private final Seat seat;
-    private volatile long employedUs;
     private volatile @Nullable Brief brief;
 
     private record Brief(long givenUs, List<String> nodes, Envelope message) {}
@@ -31,7 +27,6 @@ final class StandIn {
         boolean wasDismissed = brief == null;
         brief = new Brief(seat.nowUs(), nodes, message);
         if (wasDismissed) {
-            employedUs = seat.nowUs();
             seat.sentry().employ(this);
         }
     }
@@ -39,10 +34,6 @@ final class StandIn {
     /** Until the next brief. */
     void dismiss() {
         brief = null;
-    }
-
-    boolean isAtWork(long nowUs) {
-        return nowUs - employedUs >= AT_WORK_AFTER_US;
     }
 
     /** False once it is dismissed. */

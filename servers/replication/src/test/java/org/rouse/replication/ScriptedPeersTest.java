@@ -129,7 +129,9 @@ class ScriptedPeersTest {
         }
         cluster.run(60 * MS);
 
-        assertThat(applied.stream().skip(40).distinct()).hasSizeBetween(5, 8);
+        // The last 60 take 300 ms. The scripted leader has no process, so the member takes it for dead and ticks every
+        // 25 ms.
+        assertThat(applied.stream().skip(40).distinct()).hasSizeBetween(11, 14);
         assertThat(host.machine().count).isEqualTo(99);
     }
 

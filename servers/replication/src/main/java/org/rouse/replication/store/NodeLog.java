@@ -34,8 +34,6 @@ public final class NodeLog {
     private Sync next = new Sync();
     private boolean syncing;
     private boolean segmentOpen;
-    /** No segment comes free until a new one is begun, or a group gets a new base. */
-    private long tidiedSegment;
 
     /** Reads the disk, and halts the node if it is damaged. */
     public NodeLog(Disk disk, Halt halt, long segmentBytes) {
@@ -195,15 +193,8 @@ public final class NodeLog {
     private synchronized void finish(Sync sync, long segment, long end) {
         syncing = false;
         contents.end.setPreviousSegment(segment).setPreviousBytes(end);
-        for (Change change : sync.batch.getChangesList()) {
-            contents.noteDurable(change, segment);
-            tidiedSegment = change.getKind() == Change.Kind.UPDATE ? tidiedSegment : 0;
-        }
+        sync.batch.getChangesList().forEach(change -> contents.noteDurable(change, segment));
         sync.replacedSnapshots.forEach(file -> files.delete(Format.SNAPSHOT, file));
-        if (segment == tidiedSegment) {
-            return;
-        }
-        tidiedSegment = segment;
         Map.Entry<String, Long> oldest = contents.baseSegments.isEmpty()
                 ? Map.entry("", segment)
                 : Collections.min(contents.baseSegments.entrySet(), Map.Entry.comparingByValue());
