@@ -57,7 +57,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(47);
+        assertThat(guarded).isEqualTo(48);
         assertThat(cluster.asked).isEmpty();
     }
 
