@@ -11,12 +11,13 @@ and one for each 130 cells. `benchmarks/separate-machines` lays it out.
 
 ## The runs
 
-All had 53 machines of 402 cores, 12 ms between the data centres and 40 ms from them to every site and clinic. The machines' traffic passes through tunnels that use their own cores.
+The first two had 53 machines of 400 cores in all, and the third 68 of 520, with four hospital coordinators on a machine. All had 12 ms between the data centres and 40 ms from them to every site and clinic. The machines' traffic passes through tunnels that use their own cores.
 
 | # | commit | what happened |
 |---|---|---|
 | 1 | `e56c9e49` | Never started. `apply` had not answered after 150 s. |
 | 2 | `21af7304` | The site was installed in 45 s, and 400,000 devices joined in 48 s more. With no fault, 1,121,668 of 1,205,699 firings were served. The hospitals took 45 s to carry their load, and then did. |
+| 3 | `373dbf6d` | Installed in 30 s, joined in 33 s. It carried the load within 12 s of its start. With all the faults, 728,468 of 732,392 were served, with a p99 of 1,370 ms. |
 
 **Run 1: every gateway dialled every coordinator.** Connections were made on demand, so I had believed that nothing was all-to-all. But a gateway with no directory asks the coordinators in turn, and before the
 first site it never gets one. It also never closed a connection. That is 387,000 handshakes. They timed out, which made gateways ask 32 at a time. The virtual clock has no handshakes, and 21 coordinators hid it.
@@ -30,3 +31,12 @@ no code for each field. Every node still gets every change, since any node route
 **Run 2: cold coordinators.** Eight shared each hospital machine, and the load went from nothing to the peak at once. The compiler had 40% of the one that was profiled. Nodes declared themselves starved 247 times,
 and leaders changed 1,191 times. The clinics, whose coordinators had a machine each, served all but 3 of 323,601, with a p99 of 397 ms. Three hospitals' slices failed checks: `no-match-forgotten` 22 times,
 `honest-doubt` 12, `no-bag-blocked` 8 and `no-silent-miss` 2. One thread plays a process's devices, and at 130 cells it was 80% busy, so the hardware's lag was 15 ms.
+
+**Run 3: the faults.** At 64 s two hospitals lost their lines, and 43 coordinators their power: a data centre, and one at each hospital. All was back at 86 s.
+
+- The hub's machine carried 4.6 MB a second, like the other data-centre machines. A small hospital's coordinator used 0.06 to 0.1 cores at rest. No smaller system was run on these machines, so this does not show that the cost is independent of the number of sites.
+- In the hospitals, the share served within a second was 100% until the cut, 95% in its second, and 99% two seconds later. **Then it fell to 75%,** and was back at 100% ten seconds after the cut. Leaders logged 410 times around then that they were
+  behind, though the median machine was 56% busy, and hardly any leader changed. It was not traced. My guesses are code that the heirs had never run, or credits that stay narrow after a brief lag.
+- The clinics dipped twice before any fault, when about 89 buildings changed leader at once, which is one node's share. Not traced.
+- The simulated hardware lagged by 10.6 ms at p99, and a hospital's median was 104 ms against 74 on one machine. These machines add to every wait, so they may be unable to show a p99 of 250 ms. A clinic's firing also crosses its 40 ms line twice or more.
+- No `smoke` alarm fell into the measured 40 s, so `safety` has no figure. The largest hospital's slice had not been verified after 170 s, and is left out.

@@ -27,3 +27,11 @@ Asking only the buildings that follow the cursor would do for devices, whose nam
 **Result.** Both reproductions pass on real processes, once each, on ten shared cores. The gain of each part by itself was not measured.
 
 **Tests.** `LargeReadsTest`, `IndexLimitTest`, `PageMergeTest`.
+
+## An edit of every building
+
+An edit of a template at 400,000 devices sent all 140 plans at once. On eight very busy cores it took 53 s, and leaders changed 183 times. A plan now waits its turn, with about one large building's on each node at a time.
+A shard reuses the devices that an edit leaves alone, and the search for renamed units looks only at buildings whose devices differ, which had been a sixth of the catalog's work. `rouse plan` fetches and loads the site in force beside the new one.
+On busy cores one campus's `plan` took 15 s against 24 s, for the same 11 s of processor time. The large `apply` has not been timed since.
+
+The rest of the profile is flat: the tables take a third, and making the plans a third. An `apply` in 5 s needs a compiler that works building by building, which was not built.

@@ -98,8 +98,8 @@ The wrong guess was that the slots were the cost. Half of it was devices that ha
 
 ## A second pass, which is not in the product
 
-Its code is in the history, as "Send a near report twice, and tell a wide commit blindly". `PacingLimitsTest` fails on it: a sensor whose readings set nothing off spends 0.122 of a day where 0.1 is allowed. That was not traced,
-and half of the simulation suite was not run on it. "Kept" below means kept in that commit.
+Its code is in the history, as "Send a near report twice, and tell a wide commit blindly". `PacingLimitsTest` fails on it: a sensor whose readings set nothing off spends 0.122 of a day where 0.1 is allowed. That is mended if such a sensor reports in one copy,
+as on the branch `radio-second-pass`. Two other tests of the simulation's 1,791 fail there: a part shows pending for 5,027 ms in `AcknowledgementTest`, and a device spends 1.71 days in `PacingLimitsTest`, which expects its clients to use up 1.75. "Kept" below means kept in that commit.
 
 | twelve sites from seed 73001, three coordinators | without it | with it |
 |---|---|---|
