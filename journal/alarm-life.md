@@ -12,7 +12,7 @@ a new leader [lacked some](bug-failover-hides-noticed-alarms.md), and the client
 | What are conditions' ids? | A count of their own, shown as `c3`. | One count for all. Every start has an `unserved` or a `paused`, which would take the ids that a restore gives back to raised alarms. Acknowledging by kind and subject could mark a later incident unseen. |
 | When does a rule's cause end? | The leader asks the rule whether its match stands. In doubt it does. | Ending it where the state removes the rule's mark. That is exact, but covers neither `blocked` nor `unworkable`. |
 | A match that ends and returns between two looks? | The alarm keeps the time at which its match began, and a commit of another match takes the acknowledgement off. | Taking it off at every firing. A rule that also copies the reading would call a person for each sample. |
-| `alarm "at", ?t`? | A later text of the same match adds to the first alarm, as its `latest_text`. | Letting the newest text take the cause over, which was tried first: one loss of pressure still left 14 alarms to acknowledge. Replacing the text: a webhook would call a person for each reading. |
+| `alarm "at", ?t`? | A later text of the same match that differs only in numbers adds to the first alarm, as its `latest_text`. | Letting the newest text take the cause over, which was tried first: one loss of pressure still left 14 alarms to acknowledge. Replacing the text: a webhook would call a person for each reading. Joining any text, which was tried second: a leak in another room hid under the first room's acknowledged alarm. |
 | Alarms of 0.3.0? | The stored flag is `cause_ended`, so an old alarm counts as lasting until a leader has looked. No migration is needed. | A flag `lasts`, whose default would let the first acknowledgement after an upgrade delete a live alarm. |
 | A live alarm in a mixed cluster? | The acknowledgement is refused, and says why. | Deleting it as 0.3.0 does, which is the bug. |
 | Conditions in a backup? | None. | A week-old `battery` alarm would show for an hour after a restore. |

@@ -38,3 +38,14 @@ That run has the peak's rate in each building. It was starved of processor time 
 - A store counted as lacking until it was told how its member had started. A founder that replays its whole log is told nothing, so it lacked for ever.
 
 **Left.** The reason for a token that is revoked at a site whose line is down does not reach the catalog. The audit may show, on some members, commits that a forced recovery has since undone.
+
+## What a second reading found
+
+| fault | mend | set aside |
+|---|---|---|
+| `rouse audit DEVICE` showed a limit alarm but not who acknowledged or shelved it, since actions and alarms each had their own test of a name. | One test for both. | |
+| The history expired by the date alone, so a clock set ahead deleted it. | Each block has the building's steady time, and both clocks must agree. | |
+| A member that found an older file damaged as it started still called itself whole, on the word of its newest file. | An unreadable file together with a hole in the entries counts as a loss. | Counting any unreadable file: each crash in a write would then warn. |
+| A member that returned after a forced recovery showed undone commits as committed. | The recovery's action holds the time of the last entry that was kept, and a search marks the records between. It says "may", since leaders' clocks differ. | Deleting them: devices may have acted on them, and no other record of that is left. |
+| A person's `put` on a store bag with no reason was not audited. | The command line marks its transactions as sent by hand. | An allowance for each token: nobody could say which transactions are kept. A stock reason: it would pass for one where a setpoint needs it. |
+| The reason for a revocation at a cut-off site was dropped. | The barred token carries it to the catalog. | |

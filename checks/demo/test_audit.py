@@ -30,12 +30,14 @@ class AuditTest(test_edits.SmallSite):
         type_in(self.devices, "h/smoke alarm true")
         until("the alarm", lambda: ("raised", "smoke") in self.alarms())
         self.rouse("alarms", "--acknowledge", "h:1", "--why", "toast")
+        self.rouse("txn", "--key", "by-hand", 'rd h/frost ("alarm", false)')
         self.rouse("token", "create", "surveyor", "--why", "the inspection")
 
         rows = self.table("audit", "--since", today, "--until", datetime.now(ZONE).date().isoformat())
         told = [(row["kind"], row["by"], row["what"], row["why"]) for row in rows if ":c" not in row["id"]]
-        self.assertEqual(told[-5:], [("transaction", "admin", "committed", "'" + WHY), ("firing", "", "committed", ""), ("alarm", "", "raised", ""),
-                                     ("action", "admin", "acknowledge", "toast"), ("action", "admin", "create-token", "the inspection")])
+        self.assertEqual(told[-6:], [("transaction", "admin", "committed", "'" + WHY), ("firing", "", "committed", ""), ("alarm", "", "raised", ""),
+                                     ("action", "admin", "acknowledge", "toast"), ("transaction", "admin", "committed", ""),
+                                     ("action", "admin", "create-token", "the inspection")])
         (row,) = self.table("audit", "h/fan", "--kind", "transaction")
         local = datetime.fromisoformat(hold["decided"][:19]).replace(tzinfo=timezone.utc).astimezone(ZONE)
         self.assertEqual(row["time"][:19] + row["zone"][3:], local.isoformat(" "))

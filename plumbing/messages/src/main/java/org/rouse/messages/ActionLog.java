@@ -1,5 +1,6 @@
 package org.rouse.messages;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class ActionLog {
     private static final int LONGEST_TEXT = 500;
 
     private final ArrayDeque<Action> kept = new ArrayDeque<>();
+    private final List<Action> undoings = new ArrayList<>();
     private long forgottenUs;
 
     public static Action action(long wallUs, String by, String verb, String subject, String detail) {
@@ -31,6 +33,7 @@ public final class ActionLog {
 
     public void add(Action action) {
         kept.add(action);
+ if (action.getUndoesAfterUs() != 0) { undoings.add(action); }
         if (action.getDetail().equals(AFTER_A_LOST_CLUSTER)) {
             forgottenUs = Math.max(forgottenUs, action.getAtUs() - 1);
         }
@@ -41,7 +44,7 @@ public final class ActionLog {
 
     public Actions image() {
         return Actions.newBuilder()
-                .addAllActions(kept)
+                .addAllActions(kept).addAllUndoings(undoings)
                 .setForgottenUs(forgottenUs)
                 .build();
     }
@@ -49,8 +52,11 @@ public final class ActionLog {
     public void restore(Actions image) {
         kept.clear();
         kept.addAll(image.getActionsList());
-        forgottenUs = image.getForgottenUs();
+        undoings.clear(); undoings.addAll(image.getUndoingsList()); forgottenUs = image.getForgottenUs();
     }
+
+    /** Every forced recovery, however old. */
+    public List<Action> undoings() { return List.copyOf(undoings); }
 
     /** The newest that are wanted. It tells of forgotten ones only if they might have been among those. */
     public Actions select(Recall recall) {
@@ -79,8 +85,13 @@ public final class ActionLog {
         return name.isEmpty()
                 || List.of(action.getBy(), action.getVerb(), action.getSubject())
                         .contains(name)
-                || action.getSubject().startsWith(name + ":")
-                || action.getSubject().startsWith(name + "/");
+                || isAbout(action.getSubject(), name);
+    }
+
+    /** The subject is a device, or a rule or a limit such as {@code purge:b01/lab-1}. */
+    public static boolean isAbout(String subject, String name) {
+        String path = subject + "/";
+        return subject.startsWith(name + ":") || path.startsWith(name + "/") || path.startsWith(name + "/", subject.indexOf(':') + 1);
     }
 
     private static String shortened(String text) {

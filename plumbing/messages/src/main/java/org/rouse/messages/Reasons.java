@@ -6,7 +6,8 @@ import org.rouse.messages.proto.ShardRequest;
 
 /** The reason that a person gives for a write. A write is never refused for it, so it is left out while the log cannot hold it. */
 public final class Reasons {
-    private static final int FIRST_VERSION = 4;
+    /** The cluster version from which the log holds what only the audit needs. */
+    public static final int FIRST_VERSION = 4;
 
     private Reasons() {}
 
@@ -16,6 +17,11 @@ public final class Reasons {
 
     public static Action given(Action action, String why, int clusterVersion) {
         return action.toBuilder().setWhy(loggable(why, clusterVersion)).build();
+    }
+
+    /** The action of a forced recovery, with the time of the last entry that was kept. */
+    public static Action undoing(Action action, long lastKeptUs, int clusterVersion) {
+        return clusterVersion >= FIRST_VERSION ? action.toBuilder().setUndoesAfterUs(lastKeptUs).build() : action;
     }
 
     /** A request that changes nothing stays as it is. */

@@ -92,7 +92,7 @@ final class Transactions {
                 .setKey(key(fields))
                 .setLines(lines)
                 .setSetting(setting)
-                .setBy(token.name())
+                .setBy(token.name()).setByHand(call.request().headers().contains("Rouse-By-Hand"))
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority))
                 .build();

@@ -6,6 +6,7 @@ info:
     All-or-nothing transactions over store bags and wireless devices. Any coordinator answers for the whole cluster.
     Only a 200 names a transaction's outcome. After anything else, or a lost connection, send the same request again.
     Every write may carry a reason of up to 1,000 characters, for the audit: as `why` in its JSON body, or percent-encoded in the header `Rouse-Why`.
+    A transaction that a person sends should have the header `Rouse-By-Hand`, with any value. It is then in the audit even with no reason.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
@@ -835,6 +836,7 @@ components:
         action: {$ref: "#/components/schemas/Action"}
         priority: {type: string, description: Of a decision.}
         decision: {$ref: "#/components/schemas/Answer"}
+        may_be_undone: {type: boolean, description: It is of a time whose commits a forced recovery gave up.}
         change: {type: string, description: "What became of the alarm, such as raised, returned or closed."}
         alarm: {$ref: "#/components/schemas/Alarm"}
     Trends:

@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import org.rouse.messages.proto.Action;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -76,7 +77,7 @@ final class BuildingRecords {
         trends.giveUpSpace();
     }
 
-    void answer(ShardRequest request, Plan plan, Consumer<ShardReply> reply) {
+    void answer(ShardRequest request, ShardState state, Consumer<ShardReply> reply) {
         Consumer<@Nullable ShardReply> orExcuse = found -> reply.accept(
                 found != null
                         ? found
@@ -84,13 +85,15 @@ final class BuildingRecords {
                                 .setUnavailable("the leader of " + building + " could not read its records; ask again")
                                 .build());
         if (request.hasAudit()) {
-            audit.read(
+            List<Action> undoings = state.notes().undoings();
+ audit.read(
                     all -> ShardReply.newBuilder()
-                            .setAudit(AuditSearch.page(all, request.getAudit()))
+                            .setAudit(AuditSearch.withUndoneMarked(AuditSearch.page(all, request.getAudit()), building, undoings))
                             .build(),
                     orExcuse);
         } else {
             long wallUs = loop.wallUs();
+ Plan plan = state.plan();
             trends.read(all -> TrendSearch.answer(all, request.getTrend(), plan, wallUs), orExcuse);
         }
     }

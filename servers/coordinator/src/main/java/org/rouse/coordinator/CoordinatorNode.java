@@ -325,7 +325,7 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<Void> revokeToken(String name, String by) {
         if (hosting.isAlone()) {
-            return hosting.siteRevocations().revoke(name, by, warrant);
+            return hosting.siteRevocations().revoke(name, by, reason.get(), warrant);
         }
         return change(CatalogRequest.newBuilder().setBy(by).setRevokeToken(name));
     }

@@ -63,7 +63,8 @@ final class ShardService implements ReplicatedService {
         this.history = history;
         this.records = records;
         shard.recordWith(records.recorder());
-        history.keep(Duration.ZERO, Integer.MAX_VALUE);
+        history.ageBy(records.recorder()::steadyUs);
+ history.keep(Duration.ZERO, Integer.MAX_VALUE);
         this.shard = shard;
         this.loop = loop;
         this.background = background;
@@ -101,7 +102,7 @@ final class ShardService implements ReplicatedService {
             shard.readOnly(
                     request,
                     reply,
-                    () -> records.answer(request, shard.committed().plan(), reply));
+                    () -> records.answer(request, shard.committed(), reply));
         } else if (request.hasPointValues()) {
             shard.readOnly(
                     request,

@@ -47,7 +47,7 @@ final class SiteRevocations {
     }
 
     /** It always fails, since the rest of the cluster has yet to hear. The failure says where the revocation holds. */
-    CompletableFuture<Void> revoke(String name, String by, Warrant asker) {
+    CompletableFuture<Void> revoke(String name, String by, String why, Warrant asker) {
         Directory directory = hosting.directory();
         List<StoredToken> others = directory.getTokensList().stream()
                 .filter(token -> !token.getName().equals(name) && !bars(token.getHash()))
@@ -71,7 +71,7 @@ final class SiteRevocations {
         order.getBarBuilder()
                 .addBarredBuilder()
                 .setWarrant(Tokens.warrant(target.getHash(), directory.getVersion()))
-                .setBy(by);
+                .setBy(by).setWhy(why);
         Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
         buildings.forEach(building -> replies.put(building, ask(building, order)));
         return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
@@ -108,7 +108,7 @@ final class SiteRevocations {
         if (known != null) {
             CatalogRequest.Builder request = CatalogRequest.newBuilder()
                     .setId(hosting.randomId())
-                    .setBy(known.getBy())
+                    .setBy(known.getBy()).setWhy(known.getWhy())
                     .setWarrant(known.getWarrant())
                     .setRevokeToken(token.getName());
             hosting.call(

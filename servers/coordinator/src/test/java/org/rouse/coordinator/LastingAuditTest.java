@@ -1,5 +1,9 @@
 package org.rouse.coordinator;
 
+import org.rouse.messages.proto.AuditRecord;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import java.util.Comparator;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -116,6 +120,51 @@ class LastingAuditTest {
     }
 
     @Test
+    void whatAForcedRecoveryUndidIsMarkedInTheAuditOfTheMembersThatReturn() {
+        commit(300);
+        site.waitS(2);
+        site.kill(3);
+        site.apply(1, Sites.of(2, "bag b1/lost"));
+        commit(300);
+        site.waitS(2);
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(5);
+        site.start(1, 2);
+        site.waitS(60);
+        site.kill(3);
+        site.waitS(5);
+
+        assertThat(site.audit(1, "b1"))
+                .filteredOn(AuditRecord::hasDecision)
+                .hasSizeGreaterThan(300)
+                .allMatch(record -> record.getMayBeUndone() == (keys.indexOf(record.getDecision().getKey()) >= 300));
+        assertThat(cluster.await(cluster.node(1).audit(AuditQuery.getDefaultInstance())).getRecordsList())
+                .anyMatch(record -> record.getAction().getUndoesAfterUs() > 1)
+                .allMatch(record -> record.getMayBeUndone() == record.getAction().getSubject().equals("site version 2"));
+    }
+
+    @Test
+    void aLeaderThatFindsAFileDamagedAsItStartsSaysThatItLacksSome() {
+        commit(300);
+        site.waitS(5);
+        int leader = leader();
+        cluster.disk(leader).append(Disk.Lane.BULK, largestAuditFile(leader), List.of(ByteBuffer.allocate(1)), failure -> {});
+        site.waitS(1);
+        cluster.loses = LastingAuditTest::carriesCopies;
+        site.restart(leader);
+        site.waitS(20);
+        cluster.runUntil(() -> leader() == leader, 120);
+
+        assertThat(firstPage().getIncomplete()).isTrue();
+
+        cluster.loses = mailbox -> false;
+        assertThat(site.auditedCommits(1, "b1")).isEqualTo(keys);
+    }
+
+    @Test
     void aFileThatVanishesUnderALeaderIsFetchedAgain() {
         commit(300);
         site.waitS(5);
@@ -156,6 +205,10 @@ class LastingAuditTest {
         return cluster.disk(node).list().stream()
                 .filter(file -> file.startsWith(prefix))
                 .toList();
+    }
+
+    private String largestAuditFile(int node) {
+        return Collections.max(files(node, "audit-"), Comparator.comparingLong(file -> assertDoesNotThrow(() -> cluster.disk(node).sizeBytes(file))));
     }
 
     private AuditPage firstPage() {

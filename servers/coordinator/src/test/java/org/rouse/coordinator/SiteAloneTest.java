@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import org.rouse.messages.proto.AuditQuery;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,6 +210,18 @@ class SiteAloneTest {
         operator.waitS(2);
         assertThat(List.of(4, 5, 6))
                 .allMatch(node -> cluster.node(node).token(BOB).isEmpty());
+    }
+
+    @Test
+    void theReasonForARevocationAtTheSiteReachesTheAudit() {
+        assertThatThrownBy(() -> cluster.await(cluster.node(4).because(() -> "a lost phone").revokeToken("bob", "nora")))
+                .hasMessageContaining("bob is revoked at the site north");
+        cutNorthsPower();
+        mendTheLine();
+
+        assertThat(cluster.await(cluster.node(1).audit(AuditQuery.newBuilder().setName("revoke-token").build())).getRecordsList())
+                .extracting(record -> record.getAction().getWhy())
+                .containsExactly("a lost phone");
     }
 
     private void revokeBobAtNorth() {

@@ -171,6 +171,22 @@ class AlarmLifeTest {
     }
 
     @Test
+    void anotherNameInTheSameMatchCallsAPersonThoughTheFirstWasAcknowledged() {
+        campus.install("rule warm\nwhen\nrd a/store (\"leak\", ?room)\ndo\nalarm \"leak in\", ?room\nend");
+        campus.pass(500);
+        campus.submit("put a/store (\"leak\", \"room 1\")");
+        campus.pass(2_000);
+        acknowledge(shown(Sort.ALARM_LINE).get(0), "ann");
+        campus.submit("put a/store (\"leak\", \"room 2\"); get a/store (\"leak\", \"room 1\")");
+        campus.pass(2_000);
+
+        assertThat(shown(Sort.ALARM_LINE))
+                .singleElement()
+                .extracting(Alarm::getText, Alarm::hasAcknowledged)
+                .containsExactly("leak in room 2", false);
+    }
+
+    @Test
     void anAcknowledgedAlarmClosesWhenItsRuleIsRemoved() {
         turnCause(Sort.ALARM_LINE);
         acknowledge(shown(Sort.ALARM_LINE).get(0), "ann");

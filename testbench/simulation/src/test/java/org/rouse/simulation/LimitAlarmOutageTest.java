@@ -1,5 +1,7 @@
 package org.rouse.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -38,7 +40,22 @@ class LimitAlarmOutageTest {
     }
 
     @Test
-    void aShelvedAlarmComesBackFromABackupAndItsWholeLifeIsInTheAudit(@TempDir Path folder) throws IOException {
+    void shortExcursionsThatAnOutageHeldUpRaiseNoAlarm(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.withoutGateways(() -> {
+            for (int reading = 1; reading <= 28; reading++) {
+                shop.sample("b1/co2", "ppm", reading % 7 == 0 ? 400 : 900 + 100 * reading);
+            }
+            shop.pass(120);
+        });
+        shop.pass(120);
+
+        assertThat(alarms(shop)).isEmpty();
+    }
+
+    @ParameterizedTest
+@ValueSource(strings = {"stuffy", "b1/co2"})
+void aShelvedAlarmComesBackFromABackupAndItsWholeLifeIsInTheAudit(String name, @TempDir Path folder) throws IOException {
         Workshop shop = withTheTable(folder);
         shop.sample("b1/co2", "ppm", 900);
         shop.pass(60);
@@ -69,7 +86,7 @@ class LimitAlarmOutageTest {
         assertThat(shop.ask(
                                 "b1",
                                 ShardRequest.newBuilder()
-                                        .setAudit(AuditQuery.newBuilder().setName("stuffy")))
+                                        .setAudit(AuditQuery.newBuilder().setName(name)))
                         .getAudit()
                         .getRecordsList())
                 .extracting(record ->

@@ -101,6 +101,23 @@ class SeededTrendsTest {
                 .endsWith("777");
     }
 
+    @Test
+    void aRestoreShowsNoReadingOfTheBackupThatTheSensorNoLongerHas(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.sample("b1/co2", "ppm", 777);
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "ppm", 999);
+        long sinceUs = shop.clock.wallUs();
+        shop.restore(backup);
+        shop.pass(5);
+        shop.resume();
+        shop.pass(30);
+
+        assertThat(rows(shop, "b1/co2.ppm", sinceUs))
+                .extracting(row -> row.hasValue() ? Protos.value(row.getValue()).toString() : "gap")
+                .containsExactly("999", "gap", "999");
+    }
+
     private void act(Workshop shop, SplittableRandom random, int step) {
         String coordinator = Play.coordinator(1 + random.nextInt(3));
         switch (random.nextInt(14)) {

@@ -16,6 +16,7 @@ public record Audit(List<Item> records, @Nullable String next, List<String> miss
      *
      * @param kind {@code action}, {@code transaction}, {@code firing} or {@code alarm}
      * @param change what became of the alarm, such as {@code raised}, {@code returned} or {@code closed}
+     * @param mayBeUndone it is of a time whose commits a forced recovery gave up
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Item(
@@ -26,5 +27,5 @@ public record Audit(List<Item> records, @Nullable String next, List<String> miss
             @Nullable String priority,
             @Nullable Answer decision,
             @Nullable String change,
-            Status.@Nullable Alarm alarm) {}
+            Status.@Nullable Alarm alarm, boolean mayBeUndone) {}
 }

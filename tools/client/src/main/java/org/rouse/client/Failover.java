@@ -42,11 +42,11 @@ final class Failover {
         return new Failover(servers, other);
     }
 
-    Failover because(String why) {
-        Failover reasoned = new Failover(
-                servers.stream().map(server -> new Server(server, why)).toList(), patience);
-        reasoned.preferred.set(preferred.get());
-        return reasoned;
+    Failover withHeader(String header, String value) {
+        Failover copy = new Failover(
+                servers.stream().map(server -> new Server(server, header, value)).toList(), patience);
+        copy.preferred.set(preferred.get());
+        return copy;
     }
 
     /** Patience begins to run out only after {@code work}, the time that the request may take once a server has it. */

@@ -76,7 +76,12 @@ public final class RouseClient {
         if (why.length() > WHY_CHARS) {
             throw new IllegalArgumentException("a reason may have at most " + WHY_CHARS + " characters");
         }
-        return new RouseClient(failover.because(why));
+        return new RouseClient(failover.withHeader("Rouse-Why", encode(why)));
+    }
+
+    /** A client for what a person does: its every transaction is in the audit, even with no reason. */
+    public RouseClient byHand() {
+        return new RouseClient(failover.withHeader("Rouse-By-Hand", "true"));
     }
 
     /** Waits for the outcome. A commit's parts may still be pending. */

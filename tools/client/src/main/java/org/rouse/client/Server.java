@@ -1,5 +1,7 @@
 package org.rouse.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -25,7 +27,7 @@ final class Server {
     private final URI address;
     private final String prefix;
     private final String authorization;
-    private final String why;
+    private final Map<String, String> headersOfWrites;
     private final @Nullable SSLSocketFactory tls;
 
     Server(URI address, String token, @Nullable Path authority) {
@@ -41,16 +43,17 @@ final class Server {
         prefix = address.getRawPath().replaceAll("/+$", "");
         authorization = "Bearer " + token;
         tls = secure && authority != null ? trusting(authority) : null;
-        why = "";
+        headersOfWrites = Map.of();
     }
 
-    /** The same coordinator, which is sent this reason with each write. */
-    Server(Server other, String why) {
+    /** The same coordinator, which is sent this header with each write, unless it is empty. */
+    Server(Server other, String header, String value) {
         address = other.address;
         prefix = other.prefix;
         authorization = other.authorization;
         tls = other.tls;
-        this.why = why;
+        headersOfWrites = new HashMap<>(other.headersOfWrites);
+        headersOfWrites.compute(header, (same, earlier) -> value.isEmpty() ? null : value);
     }
 
     HttpURLConnection open(String method, String path, Duration timeout) throws IOException {
@@ -66,8 +69,8 @@ final class Server {
         http.setReadTimeout((int) timeout.toMillis());
         http.setRequestProperty("Authorization", authorization);
         http.setRequestProperty("Accept", "*/*");
-        if (!why.isEmpty() && !method.equals("GET")) {
-            http.setRequestProperty("Rouse-Why", RouseClient.encode(why));
+        if (!method.equals("GET")) {
+            headersOfWrites.forEach(http::setRequestProperty);
         }
         return http;
     }

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.audit;
 
+import org.rouse.messages.proto.Action;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +49,17 @@ public final class AuditSearch {
         return page.build();
     }
 
+    /** A member that returns after a forced recovery keeps its audit, since devices may have acted on what the recovery undid. */
+    public static AuditPage withUndoneMarked(AuditPage page, String building, List<Action> undoings) {
+        AuditPage.Builder marked = page.toBuilder();
+        for (Action undoing : undoings) {
+            marked.getRecordsBuilderList().stream()
+                    .filter(record -> record.getBuilding().equals(building) && record.getAtUs() > undoing.getUndoesAfterUs() && record.getAtUs() < undoing.getAtUs())
+                    .forEach(record -> record.setMayBeUndone(true));
+        }
+        return marked.build();
+    }
+
     /** One page of several groups' pages. It ends where the first of them does, since that one may have more. */
     public static AuditPage merged(Collection<AuditPage> pages, int limit, boolean newestFirst) {
         Comparator<Long> turn = newestFirst ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -90,7 +102,7 @@ public final class AuditSearch {
                     case DECISION -> Concerns.of(record.getDecision(), name);
                     case ALARM ->
                         name.equals(alarm.getKind())
-                                || Concerns.of(alarm.getSubject(), name)
+                                || ActionLog.isAbout(alarm.getSubject(), name)
                                 || name.equals(record.getBuilding() + ":" + AlarmIds.text(alarm));
                     case KIND_NOT_SET -> false;
                 };

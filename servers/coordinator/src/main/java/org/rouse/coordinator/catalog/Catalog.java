@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import org.rouse.messages.proto.Action;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -174,10 +175,11 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void answer(Question question, Consumer<Result> result) {
         if (question.getCatalog().hasAudit()) {
-            audit.read(
+            List<Action> undoings = state.undoings();
+ audit.read(
                     all -> CatalogLeader.reply(CatalogReply.newBuilder()
                             .setAudit(
-                                    AuditSearch.page(all, question.getCatalog().getAudit()))),
+                                    AuditSearch.withUndoneMarked(AuditSearch.page(all, question.getCatalog().getAudit()), "", undoings))),
                     found -> result.accept(
                             found != null
                                     ? found

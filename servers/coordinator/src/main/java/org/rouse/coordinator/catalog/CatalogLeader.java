@@ -347,8 +347,9 @@ final class CatalogLeader {
                 fact.setSite(change.site);
             }
             if (change.action != null) {
-                fact.setAction(
-                        Reasons.given(change.action, change.action.getWhy(), ClusterVersions.of(fact.getDirectory())));
+                int version = ClusterVersions.of(fact.getDirectory());
+ Action action = Reasons.given(change.action, change.action.getWhy(), version);
+ fact.setAction(Lineage.isForced(fact.getSite().getSite()) ? Reasons.undoing(action, state.lastActionUs(), version) : action);
             }
             fact.setFormat(ClusterVersions.of(fact.getDirectory()));
             host.release().requireWritable(fact.getFormat(), fact.build());

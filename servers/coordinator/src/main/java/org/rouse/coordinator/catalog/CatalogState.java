@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import org.rouse.messages.proto.Action;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -92,6 +93,14 @@ final class CatalogState {
 
     Actions actions(Recall recall) {
         return actions.select(recall);
+    }
+
+    List<Action> undoings() { return actions.undoings(); }
+
+    /** Zero if there has been none. */
+    long lastActionUs() {
+        Actions last = actions(Recall.newBuilder().setLimit(1).build());
+        return last.getActionsCount() == 0 ? 0 : last.getActions(0).getAtUs();
     }
 
     /** Whether no token has this name, and the audit trail shows why. */

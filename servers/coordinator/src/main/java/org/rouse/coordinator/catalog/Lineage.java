@@ -31,7 +31,9 @@ final class Lineage {
 
     private static final long LOST_SITES = 1_000;
 
-    private Lineage() {}
+    private static final String FORCER = "an operator";
+
+ private Lineage() {}
 
     /** At the newest version that the founders who are up all know. */
     static Directory founded(Directory founding, CatalogHost host, long wallUs) {
@@ -150,10 +152,15 @@ final class Lineage {
                         .setVersion(version)
                         .setAtUs(wallUs)
                         .setBase(last.getVersion())
-                        .setWho("an operator")
+                        .setWho(FORCER)
                         .setWhy("recovery was forced; these are the files of version " + last.getVersion()))
                 .addAllCells(state.book())
                 .build();
+    }
+
+    /** Whether {@link #renumbered} made it. */
+    static boolean isForced(StoredSite site) {
+        return site.getWho().equals(FORCER) && site.getVersion() >= site.getBase() + LOST_SITES;
     }
 
     /** Whether no site has been applied since the catalog was forced, so that shards may have plans which it lacks. */

@@ -9,13 +9,6 @@ import org.rouse.shard.interlock.InterlockJudge;
 public final class Concerns {
     private Concerns() {}
 
-    /** The subject is a device, or a rule such as {@code purge:b01/lab-1}. */
-    public static boolean of(String subject, String name) {
-        return Names.standsFor(name, subject)
-                || isIn(subject, name)
-                || isIn(subject.substring(subject.indexOf(':') + 1), name);
-    }
-
     public static boolean of(Decision decision, String name) {
         return name.isEmpty()
                 || Names.standsFor(name, decision.getRule())

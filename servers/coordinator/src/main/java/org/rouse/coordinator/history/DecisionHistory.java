@@ -1,5 +1,6 @@
 package org.rouse.coordinator.history;
 
+import java.util.function.LongSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,7 +71,8 @@ public final class DecisionHistory {
     private long cursor;
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
-    private long mostBytes;
+    private LongSupplier steadyUs = () -> 0;
+ private long mostBytes;
     private long keepUs;
     private long crampedUntilUs = Long.MIN_VALUE;
     private boolean isDatingOldest;
@@ -109,7 +111,10 @@ public final class DecisionHistory {
         return cursor;
     }
 
-    /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
+    /** Gives it the building's steady clock. A file expires only once that agrees with the date, which may be wrong. */
+ void ageBy(LongSupplier clock) { steadyUs = clock; }
+
+ /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
     void keep(Duration time, int mostMib) {
         keepUs = time.toSeconds() * 1_000_000;
         mostBytes = (long) mostMib << 20;
@@ -159,8 +164,8 @@ public final class DecisionHistory {
             return;
         }
         timer.cancel();
-        Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0));
-        unwritten.clear();
+        Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0), steadyUs.getAsLong());
+ unwritten.clear();
         writing.add(packed.block);
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {
@@ -277,7 +282,7 @@ public final class DecisionHistory {
 
     /** Packs a block on another thread. */
     void pack(Decisions block, Consumer<Packed> then) {
-        Packed packed = new Packed(DecisionRun.of(block));
+        Packed packed = new Packed(DecisionRun.of(block), steadyUs.getAsLong());
         background.execute(() -> {
             packed.bytes();
             loop.execute(() -> then.accept(packed));
@@ -351,15 +356,11 @@ public final class DecisionHistory {
         }
         isDatingOldest = true;
         long oldest = files.firstKey();
-        Map<Long, HistoryBlock> known = outlines;
         background.execute(() -> {
-            long latestUs = Optional.ofNullable(known.get(oldest))
-                    .or(() -> outline(blocks(oldest)))
-                    .map(HistoryBlock::getLatestUs)
-                    .orElse(0L);
+            HistoryBlock times = outline(blocks(oldest)).orElse(HistoryBlock.getDefaultInstance());
             loop.execute(() -> {
                 isDatingOldest = false;
-                if (loop.wallUs() - latestUs > keepUs && files.containsKey(oldest) && oldest != file) {
+                if (loop.wallUs() - times.getLatestUs() > keepUs && steadyUs.getAsLong() - times.getPackedSteadyUs() > keepUs && files.containsKey(oldest) && oldest != file) {
                     delete(oldest);
                     expire();
                 } else {

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.history;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -110,7 +111,10 @@ public final class SharedHistory {
         own.keep(time, mostMib);
     }
 
-    /** Whether its size is about to cut that time short, or does. Any thread may ask. */
+    /** Gives it the building's steady clock. */
+ public void ageBy(LongSupplier steadyUs) { own.ageBy(steadyUs); }
+
+ /** Whether its size is about to cut that time short, or does. Any thread may ask. */
     public boolean fallsShort() {
         return own.fallsShort();
     }

@@ -45,16 +45,16 @@ final class Playback {
             if (sample.tick() >= until) {
                 break;
             }
-            nextSight = see(sights, nextSight, sample.tick());
+            nextSight = see(sights, nextSight, sample.tick(), sample.kind() == TrendSample.Kind.VALUE);
             reach(sample.tick());
             take(sample);
         }
-        see(sights, nextSight, until - 1);
+        see(sights, nextSight, until - 1, false);
         reach(until - 1);
     }
 
     /** Follows the sights up to a tick, and gives the place of the next. Of those of one tick only the last counts. */
-    private int see(List<TrendSample> sights, int from, long tick) {
+    private int see(List<TrendSample> sights, int from, long tick, boolean hasANewValue) {
         int next = from;
         while (next < sights.size() && sights.get(next).tick() <= tick) {
             TrendSample sight = sights.get(next++);
@@ -63,7 +63,8 @@ final class Playback {
                 reach(sight.tick());
                 isSeen = sight.tick() >= unseenUntil
                         && Sight.valueOf(sight.text()).shows(role);
-                show(sight.tick(), true, false);
+                // The value from before a gap must not be shown beside the one that ends it.
+ if (!hasANewValue || sight.tick() < tick) { show(sight.tick(), true, false); }
             }
         }
         return next;

@@ -146,6 +146,22 @@ final class VolumeShelf {
         deleteDoomed();
     }
 
+    /** Whether a file that could not be opened may be why some entries are missing. One that a crash tore leaves no hole. */
+    boolean hasAHole() {
+        if (unreadable.isEmpty()) {
+            return false;
+        }
+        List<LogRange> held = Coverage.joined(ranges());
+        long reached = held.isEmpty() || format.isIrreplaceable() ? 0 : held.get(0).getAfter();
+        for (LogRange range : held) {
+            if (range.getAfter() > reached) {
+                return true;
+            }
+            reached = range.getLast();
+        }
+        return false;
+    }
+
     /** Others have been asked for all that those files can have held. */
     void deleteUnreadable() {
         unreadable.forEach(this::delete);

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.history;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationHandler;
@@ -198,6 +200,37 @@ class HistoryTest {
         add(restarted, decisions + 1, decisions + 1);
 
         assertThat(recall(restarted, Recall.newBuilder())).hasSize(decisions + 1);
+    }
+
+    @Test
+    void decisionsExpireOnlyOnceBothTheDateAndTheSteadyClockSayThatTheyAreOld() {
+        AtomicLong steadyUs = new AtomicLong();
+        DecisionHistory history = open(1);
+        history.ageBy(steadyUs::get);
+        history.keep(Duration.ofSeconds(100), 100);
+        add(history, 1, 100_000);
+
+        clock.advance(200_000_000);
+        add(history, 100_001, 150_000);
+        assertThat(recall(history, Recall.newBuilder())).as("by the date alone").hasSize(150_000);
+
+        steadyUs.set(200_000_000);
+        add(history, 150_001, 200_000);
+        assertThat(recall(history, Recall.newBuilder())).hasSizeBetween(50_000, 100_000);
+    }
+
+    @Test
+    void itWarnsBeforeItsSizeCutsItsTimeShortAndStopsOnceItHasRoom() {
+        DecisionHistory history = open(100);
+        history.keep(Duration.ofDays(1), 4);
+        int added = 0;
+        for (; added < 400_000 && !history.fallsShort(); added += 1_000) {
+            add(history, added + 1L, added + 1_000L);
+        }
+        assertThat(recall(history, Recall.newBuilder())).hasSize(added);
+
+        history.keep(Duration.ofDays(1), 40);
+        assertThat(history.fallsShort()).isFalse();
     }
 
     private DecisionHistory open(int mostMib) {

@@ -23,21 +23,21 @@ import org.rouse.shard.state.ShardState;
  * An order that changes the ground under a leader: a pause, a load, a resume or a rise of its counters. The leader stops, this is logged after all
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
-public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce) {
+public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce, long undoesAfterUs) {
     private static final String FORCED = "recovery was forced";
 
     public Overhaul(Mend order, Consumer<ShardReply> reply) {
-        this(order, reply, false);
+        this(order, reply, false, 0);
     }
 
     public static boolean isOne(Mend order) {
         return order.hasPause() || order.hasLoad() || order.hasResume();
     }
 
-    /** The pause that follows a forced recovery. */
-    public static Overhaul afterOverride() {
+    /** The pause that follows a forced recovery, whose last entry has this time. */
+ public static Overhaul afterOverride(long lastKeptUs) {
         Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
-        return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {});
+        return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {}, false, lastKeptUs);
     }
 
     /** For a shard whose epoch has turned out to be below what a lost cluster has used. */
@@ -48,7 +48,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     /** For a shard that has had no site, and so has no device to compare. */
     public static Overhaul firstEpoch(Consumer<ShardReply> reply) {
         return new Overhaul(
-                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), reply, true);
+                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), reply, true, 0);
     }
 
     /** The answer, if there is nothing to log. */
@@ -96,14 +96,15 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     }
 
     public LogEntry entry(String building, int clusterVersion, long logTerm, long steadyUs, long wallUs) {
-        Mend.Builder logged = order.toBuilder().clearWhy();
+ Mend.Builder logged = order.toBuilder().clearWhy();
         if (order.hasPause()) {
             logged.getPauseBuilder()
                     .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
                     .setSinceWallUs(wallUs);
         }
-        boolean mayHaveLost =
-                order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
+        
+ boolean mayHaveLost = order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
+ Action action = Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion);
         Mending.Builder mending = Mending.newBuilder()
                 .setLiftsAlarmIds(mayHaveLost)
                 .setLogTerm(logTerm)
@@ -111,7 +112,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
         Fact.Builder next = resumesAtOnce
                 ? Fact.newBuilder()
                         .setMending(mending.clone().setOrder(Mend.newBuilder().setResume(true)))
-                : Fact.newBuilder().setActed(Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion));
+                : Fact.newBuilder().setActed(Reasons.undoing(action, undoesAfterUs, clusterVersion));
         return LogEntry.newBuilder()
                 .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)

@@ -100,7 +100,7 @@ public final class AuditRecorder {
             return urgency == Urgency.MANUAL && decision.getRule().equals(Owners.TIME_IS_UP);
         }
         return urgency == Urgency.MANUAL
-                || !decision.getWhy().isEmpty()
+                || decision.getByHand() || !decision.getWhy().isEmpty()
                 || (decision.hasKey() && decision.getOpsList().stream().anyMatch(AuditRecorder::goesBeyondStoreBags));
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.tuples.Tuple;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -118,7 +119,7 @@ public final class RaisedAlarms {
                         .setCauseEnded(!isOfAMatch)
                         .setMatchSteadyUs(decided.getMark().getSinceSteadyUs());
                 if (isOfAMatch && factVersion >= LIVES_VERSION) {
-                    joinEarlierFiring(alarm, commit, raised);
+                    joinEarlierFiring(alarm, Protos.tuple(op.getEntry().getTuple()), commit, raised);
                 }
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
@@ -132,8 +133,8 @@ public final class RaisedAlarms {
         }
     }
 
-    /** One match is one cause, so a line that gives another text for a new reading adds to the alarm that it has raised already. */
-    private void joinEarlierFiring(Alarm.Builder alarm, Decision commit, List<Long> taken) {
+    /** A new reading in one match adds to its alarm. Other words, such as another device's name, tell of another cause. */
+    private void joinEarlierFiring(Alarm.Builder alarm, Tuple values, Decision commit, List<Long> taken) {
         List<String> texts = commit.getOpsList().stream()
                 .filter(op -> op.getBag().equals(Names.ALARMS))
                 .map(RaisedAlarms::textOf)
@@ -146,7 +147,7 @@ public final class RaisedAlarms {
                 .toList();
         if (ofTheMatch.stream().noneMatch(known -> known.getText().equals(alarm.getText()))) {
             ofTheMatch.stream()
-                    .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId()))
+                    .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId())).filter(known -> AlarmText.fitsButForNumbers(values, known.getText()))
                     .findFirst()
                     .ifPresent(known -> alarm.setLatestText(alarm.getText()).setText(known.getText()));
         }

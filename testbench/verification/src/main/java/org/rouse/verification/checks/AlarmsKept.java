@@ -1,5 +1,6 @@
 package org.rouse.verification.checks;
 
+import org.rouse.tuples.Value;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,21 +25,21 @@ final class AlarmsKept {
 
     static void check(History history, Findings findings) {
         Map<Alarm, List<Commit>> raised = new LinkedHashMap<>();
-        for (Commit commit : history.commits()) {
+        Map<Object, Alarm> firstOfCause = new HashMap<>(); Map<Alarm, Alarm> countedUnder = new HashMap<>(); for (Commit commit : history.commits()) {
             Attempt attempt = commit.attempt();
             for (RecordedOp op : commit.ops()) {
                 if (op.bag().equals(Names.ALARMS) && op.tuple() != null) {
                     String subject = attempt.rule() != null ? attempt.rule() : requireNonNull(attempt.key());
-                    raised.computeIfAbsent(
-                                    new Alarm(commit.home(), KnownAlarms.RAISED, subject, AlarmText.of(op.tuple())),
+                    Alarm alarm = new Alarm(commit.home(), KnownAlarms.RAISED, subject, AlarmText.of(op.tuple()));
+ Alarm first = firstOfCause.computeIfAbsent(cause(history, alarm, op.tuple().fields()), any -> alarm);
+ raised.computeIfAbsent(countedUnder.computeIfAbsent(alarm, any -> first),
                                     any -> new ArrayList<>())
                             .add(commit);
                 }
             }
         }
         KnownAlarms known = new KnownAlarms(history);
-        Map<Alarm, Long> counts = known.ofKind(KnownAlarms.RAISED);
-        joinTextsOfOneMatch(history, raised, counts);
+        Map<Alarm, Long> counts = new LinkedHashMap<>(); known.ofKind(KnownAlarms.RAISED).forEach((alarm, count) -> counts.merge(countedUnder.getOrDefault(alarm, alarm), count, Long::sum));
         // A shard that has run out of room counts the rest under one subject.
         counts.keySet().stream()
                 .filter(alarm -> alarm.subject().equals(Names.ALARMS))
@@ -62,25 +63,13 @@ final class AlarmsKept {
         });
     }
 
-    /**
-     * A match adds its later texts to the alarm that it first raised. So for a rule that takes no tuple, each text that is shown must have been committed,
-     * and the counts of all of them together must be that of its commits.
-     */
-    private static void joinTextsOfOneMatch(History history, Map<Alarm, List<Commit>> raised, Map<Alarm, Long> counts) {
-        Map<String, Alarm> firstByRule = new HashMap<>();
-        for (Alarm alarm : List.copyOf(raised.keySet())) {
-            Rule rule = history.rule(alarm.subject());
-            if (rule != null
-                    && rule.when().stream().noneMatch(line -> line.is(Line.Verb.GET))
-                    && rule.lines().stream()
-                            .anyMatch(line -> Names.ALARMS.equals(line.bag())
-                                    && !line.variables().isEmpty())) {
-                Alarm first = firstByRule.putIfAbsent(rule.name(), alarm);
-                if (first != null) {
-                    requireNonNull(raised.get(first)).addAll(raised.remove(alarm));
-                    counts.merge(first, Objects.requireNonNullElse(counts.remove(alarm), 0L), Long::sum);
-                }
-            }
+    /** A match adds its later readings to the alarm that it first raised, so texts that differ only in numbers are counted together. */
+    private static Object cause(History history, Alarm alarm, List<Value> values) {
+        Rule rule = history.rule(alarm.subject());
+        if (rule == null || rule.when().stream().anyMatch(line -> line.is(Line.Verb.GET))) {
+            return alarm;
         }
+        return List.of(alarm.building(), alarm.subject(),
+                values.stream().map(value -> value instanceof Value.Decimal ? Value.of(0) : value).toList());
     }
 }

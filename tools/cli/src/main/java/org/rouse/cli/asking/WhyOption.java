@@ -16,6 +16,6 @@ public final class WhyOption {
     private String why;
 
     public RouseClient client(ClusterOptions cluster) throws IOException {
-        return cluster.client().because(why);
+        return cluster.client().because(why).byHand();
     }
 }

@@ -43,7 +43,7 @@ final class AuditRows {
                                                     item.building(),
                                                     item.kind(),
                                                     cells.by,
-                                                    cells.what,
+                                                    what(item, cells),
                                                     cells.subject,
                                                     cells.priority,
                                                     cells.detail,
@@ -62,11 +62,15 @@ final class AuditRows {
             Cells cells = cells(item);
             lines.add(times.local(Instant.parse(item.at())) + (cells.by == null ? "" : "  by " + cells.by) + "  "
                     + (item.action() != null ? "" : item.kind() + (cells.id == null ? "" : " " + cells.id) + " ")
-                    + cells.what + "  " + cells.subject + (cells.priority == null ? "" : " (" + cells.priority + ")")
+                    + what(item, cells) + "  " + cells.subject + (cells.priority == null ? "" : " (" + cells.priority + ")")
                     + (cells.detail == null ? "" : "\n  " + cells.detail.replace("\n", "\n    "))
                     + (cells.why == null ? "" : "\n  why: " + cells.why.replace("\n", "\n    ")));
         }
         return lines.toString();
+    }
+
+    private static String what(Audit.Item item, Cells cells) {
+        return cells.what + (item.mayBeUndone() ? " (may be undone by a forced recovery)" : "");
     }
 
     private static Cells cells(Audit.Item item) {
