@@ -15,3 +15,9 @@ No alarm had a severity, and the nearest thing to shelving was to disable the ru
 
 **The model.** `LimitAlarmTest` counts seconds in ten lines. Thirty seeds of 600 s draw readings, acknowledgements, shelvings and failovers. Its first run failed on 27 seeds, all after a failover:
 the fixture's next leader starts its clock at the last entry, as after an outage of all members. That only lengthens a delay or a shelving, by 90 s at most, so the test logs an entry first.
+
+## Late readings that come one by one
+
+On real processes, four excursions of 2 s that a dead gateway had held up raised a limit with a delay of 5 s four times. The leader judged each late reading before the next had come.
+The same story in simulation raised none. Now a late reading that does not itself prove the delay holds the alarm back for 5 s. Waiting for a reading that is on time would be exact,
+but a sensor that stays past its limit sends none.

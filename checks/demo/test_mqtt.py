@@ -125,6 +125,14 @@ class BridgeTest(DemoCase):
         self.assertEqual(self.answers("forger")[0]["error"], "invalid")
         self.assertNotIn("rouse/status {", self.heard.text())
 
+    def test_a_reason_reaches_the_audit(self):
+        self.start_bridge("operator", "--accept-transactions")
+        self.listen()
+        why = "Größe + 100%\nsecond line"
+        self.publish("reasoned", json.dumps({"lines": f'put {FAN} ("speed", 21)', "why": why}))
+        self.answers("reasoned")
+        self.assertEqual([record["decision"]["why"] for record in self.rouse("audit", "reasoned")["records"]], [why])
+
     def test_bad_payloads_are_answered_and_the_role_holds(self):
         self.start_bridge("operator", "--accept-transactions")
         self.listen()

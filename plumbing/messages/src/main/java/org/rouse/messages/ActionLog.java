@@ -1,7 +1,7 @@
 package org.rouse.messages;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.rouse.messages.proto.Action;
@@ -33,7 +33,9 @@ public final class ActionLog {
 
     public void add(Action action) {
         kept.add(action);
- if (action.getUndoesAfterUs() != 0) { undoings.add(action); }
+        if (action.getUndoesAfterUs() != 0) {
+            undoings.add(action);
+        }
         if (action.getDetail().equals(AFTER_A_LOST_CLUSTER)) {
             forgottenUs = Math.max(forgottenUs, action.getAtUs() - 1);
         }
@@ -44,7 +46,8 @@ public final class ActionLog {
 
     public Actions image() {
         return Actions.newBuilder()
-                .addAllActions(kept).addAllUndoings(undoings)
+                .addAllActions(kept)
+                .addAllUndoings(undoings)
                 .setForgottenUs(forgottenUs)
                 .build();
     }
@@ -52,11 +55,15 @@ public final class ActionLog {
     public void restore(Actions image) {
         kept.clear();
         kept.addAll(image.getActionsList());
-        undoings.clear(); undoings.addAll(image.getUndoingsList()); forgottenUs = image.getForgottenUs();
+        undoings.clear();
+        undoings.addAll(image.getUndoingsList());
+        forgottenUs = image.getForgottenUs();
     }
 
     /** Every forced recovery, however old. */
-    public List<Action> undoings() { return List.copyOf(undoings); }
+    public List<Action> undoings() {
+        return List.copyOf(undoings);
+    }
 
     /** The newest that are wanted. It tells of forgotten ones only if they might have been among those. */
     public Actions select(Recall recall) {
@@ -91,7 +98,9 @@ public final class ActionLog {
     /** The subject is a device, or a rule or a limit such as {@code purge:b01/lab-1}. */
     public static boolean isAbout(String subject, String name) {
         String path = subject + "/";
-        return subject.startsWith(name + ":") || path.startsWith(name + "/") || path.startsWith(name + "/", subject.indexOf(':') + 1);
+        return subject.startsWith(name + ":")
+                || path.startsWith(name + "/")
+                || path.startsWith(name + "/", subject.indexOf(':') + 1);
     }
 
     private static String shortened(String text) {

@@ -21,7 +21,9 @@ public final class Reasons {
 
     /** The action of a forced recovery, with the time of the last entry that was kept. */
     public static Action undoing(Action action, long lastKeptUs, int clusterVersion) {
-        return clusterVersion >= FIRST_VERSION ? action.toBuilder().setUndoesAfterUs(lastKeptUs).build() : action;
+        return clusterVersion >= FIRST_VERSION
+                ? action.toBuilder().setUndoesAfterUs(lastKeptUs).build()
+                : action;
     }
 
     /** A request that changes nothing stays as it is. */

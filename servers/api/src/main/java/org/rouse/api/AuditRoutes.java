@@ -116,7 +116,7 @@ final class AuditRoutes {
         Views.time(json, "at", record.getAtUs());
         json.writeStringField("kind", AuditSearch.kind(record));
         JsonWriter.textOrNull(json, "building", record.getBuilding());
- json.writeBooleanField("may_be_undone", record.getMayBeUndone());
+        json.writeBooleanField("may_be_undone", record.getMayBeUndone());
         if (record.hasDecision()) {
             json.writeStringField("priority", Protos.word(record.getUrgency()));
             json.writeObjectFieldStart("decision");

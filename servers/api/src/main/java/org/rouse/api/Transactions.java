@@ -92,7 +92,8 @@ final class Transactions {
                 .setKey(key(fields))
                 .setLines(lines)
                 .setSetting(setting)
-                .setBy(token.name()).setByHand(call.request().headers().contains("Rouse-By-Hand"))
+                .setBy(token.name())
+                .setByHand(call.request().headers().contains("Rouse-By-Hand"))
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority))
                 .build();

@@ -1,6 +1,5 @@
 package org.rouse.coordinator;
 
-import org.rouse.messages.proto.Action;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.rouse.coordinator.trends.TrendFormat;
 import org.rouse.coordinator.trends.TrendSearch;
 import org.rouse.coordinator.volumes.VolumeHost;
 import org.rouse.coordinator.volumes.VolumeStore;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -86,14 +86,15 @@ final class BuildingRecords {
                                 .build());
         if (request.hasAudit()) {
             List<Action> undoings = state.notes().undoings();
- audit.read(
+            audit.read(
                     all -> ShardReply.newBuilder()
-                            .setAudit(AuditSearch.withUndoneMarked(AuditSearch.page(all, request.getAudit()), building, undoings))
+                            .setAudit(AuditSearch.withUndoneMarked(
+                                    AuditSearch.page(all, request.getAudit()), building, undoings))
                             .build(),
                     orExcuse);
         } else {
             long wallUs = loop.wallUs();
- Plan plan = state.plan();
+            Plan plan = state.plan();
             trends.read(all -> TrendSearch.answer(all, request.getTrend(), plan, wallUs), orExcuse);
         }
     }

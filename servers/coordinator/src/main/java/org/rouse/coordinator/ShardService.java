@@ -64,7 +64,7 @@ final class ShardService implements ReplicatedService {
         this.records = records;
         shard.recordWith(records.recorder());
         history.ageBy(records.recorder()::steadyUs);
- history.keep(Duration.ZERO, Integer.MAX_VALUE);
+        history.keep(Duration.ZERO, Integer.MAX_VALUE);
         this.shard = shard;
         this.loop = loop;
         this.background = background;
@@ -99,10 +99,7 @@ final class ShardService implements ReplicatedService {
                             page -> reply.accept(
                                     ShardReply.newBuilder().setDecisions(page).build())));
         } else if (request.hasAudit() || request.hasTrend()) {
-            shard.readOnly(
-                    request,
-                    reply,
-                    () -> records.answer(request, shard.committed(), reply));
+            shard.readOnly(request, reply, () -> records.answer(request, shard.committed(), reply));
         } else if (request.hasPointValues()) {
             shard.readOnly(
                     request,

@@ -71,7 +71,8 @@ final class SiteRevocations {
         order.getBarBuilder()
                 .addBarredBuilder()
                 .setWarrant(Tokens.warrant(target.getHash(), directory.getVersion()))
-                .setBy(by).setWhy(why);
+                .setBy(by)
+                .setWhy(why);
         Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
         buildings.forEach(building -> replies.put(building, ask(building, order)));
         return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
@@ -108,7 +109,8 @@ final class SiteRevocations {
         if (known != null) {
             CatalogRequest.Builder request = CatalogRequest.newBuilder()
                     .setId(hosting.randomId())
-                    .setBy(known.getBy()).setWhy(known.getWhy())
+                    .setBy(known.getBy())
+                    .setWhy(known.getWhy())
                     .setWarrant(known.getWarrant())
                     .setRevokeToken(token.getName());
             hosting.call(

@@ -1,14 +1,13 @@
 package org.rouse.coordinator;
 
-import org.rouse.messages.proto.AuditRecord;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.util.Comparator;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.audit.AuditFormat;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.replication.disk.Disk;
@@ -140,10 +140,13 @@ class LastingAuditTest {
         assertThat(site.audit(1, "b1"))
                 .filteredOn(AuditRecord::hasDecision)
                 .hasSizeGreaterThan(300)
-                .allMatch(record -> record.getMayBeUndone() == (keys.indexOf(record.getDecision().getKey()) >= 300));
-        assertThat(cluster.await(cluster.node(1).audit(AuditQuery.getDefaultInstance())).getRecordsList())
+                .allMatch(record -> record.getMayBeUndone()
+                        == (keys.indexOf(record.getDecision().getKey()) >= 300));
+        assertThat(cluster.await(cluster.node(1).audit(AuditQuery.getDefaultInstance()))
+                        .getRecordsList())
                 .anyMatch(record -> record.getAction().getUndoesAfterUs() > 1)
-                .allMatch(record -> record.getMayBeUndone() == record.getAction().getSubject().equals("site version 2"));
+                .allMatch(record -> record.getMayBeUndone()
+                        == record.getAction().getSubject().equals("site version 2"));
     }
 
     @Test
@@ -151,7 +154,8 @@ class LastingAuditTest {
         commit(300);
         site.waitS(5);
         int leader = leader();
-        cluster.disk(leader).append(Disk.Lane.BULK, largestAuditFile(leader), List.of(ByteBuffer.allocate(1)), failure -> {});
+        cluster.disk(leader)
+                .append(Disk.Lane.BULK, largestAuditFile(leader), List.of(ByteBuffer.allocate(1)), failure -> {});
         site.waitS(1);
         cluster.loses = LastingAuditTest::carriesCopies;
         site.restart(leader);
@@ -208,7 +212,10 @@ class LastingAuditTest {
     }
 
     private String largestAuditFile(int node) {
-        return Collections.max(files(node, "audit-"), Comparator.comparingLong(file -> assertDoesNotThrow(() -> cluster.disk(node).sizeBytes(file))));
+        return Collections.max(
+                files(node, "audit-"),
+                Comparator.comparingLong(
+                        file -> assertDoesNotThrow(() -> cluster.disk(node).sizeBytes(file))));
     }
 
     private AuditPage firstPage() {

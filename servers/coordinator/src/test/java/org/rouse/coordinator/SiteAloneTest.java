@@ -1,6 +1,5 @@
 package org.rouse.coordinator;
 
-import org.rouse.messages.proto.AuditQuery;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -214,12 +214,17 @@ class SiteAloneTest {
 
     @Test
     void theReasonForARevocationAtTheSiteReachesTheAudit() {
-        assertThatThrownBy(() -> cluster.await(cluster.node(4).because(() -> "a lost phone").revokeToken("bob", "nora")))
+        assertThatThrownBy(() -> cluster.await(
+                        cluster.node(4).because(() -> "a lost phone").revokeToken("bob", "nora")))
                 .hasMessageContaining("bob is revoked at the site north");
         cutNorthsPower();
         mendTheLine();
 
-        assertThat(cluster.await(cluster.node(1).audit(AuditQuery.newBuilder().setName("revoke-token").build())).getRecordsList())
+        assertThat(cluster.await(cluster.node(1)
+                                .audit(AuditQuery.newBuilder()
+                                        .setName("revoke-token")
+                                        .build()))
+                        .getRecordsList())
                 .extracting(record -> record.getAction().getWhy())
                 .containsExactly("a lost phone");
     }

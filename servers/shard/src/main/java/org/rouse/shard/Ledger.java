@@ -223,7 +223,9 @@ final class Ledger implements ShardState.Listener {
     }
 
     /** Of the last entry. */
-    long wallUs() { return wallUs; }
+    long wallUs() {
+        return wallUs;
+    }
 
     private void reach(int format, long newSteadyUs, long newWallUs) {
         host.release().requireReadable(format, "this shard's data");

@@ -257,7 +257,10 @@ public final class Shard implements Replica.Machine {
     public void startedLeading(long term) {
         leadingTerm = term;
         if (overridden) {
-            propose(Overhaul.afterOverride(ledger.wallUs()), term, ledger.clock().nowUs());
+            propose(
+                    Overhaul.afterOverride(ledger.wallUs()),
+                    term,
+                    ledger.clock().nowUs());
             return;
         }
         Capture committed = new Capture(ledger.state());

@@ -154,6 +154,20 @@ class LimitAlarmTest {
         assertThat(shown()).singleElement().matches(Alarm::getCauseEnded);
     }
 
+    @Test
+    void aShortExcursionWhoseLateReadingsComeOneByOneRaisesNoAlarmButALastingOneDoes() {
+        campus.pass(60_000);
+        campus.gateway("a").lateSample("a/co2", 9, 40_000);
+        campus.pass(2_000);
+        campus.gateway("a").lateSample("a/co2", 5, 40_000);
+        campus.pass(10_000);
+        assertThat(shown()).isEmpty();
+
+        campus.gateway("a").lateSample("a/co2", 9, 40_000);
+        campus.pass(6_000);
+        assertThat(shown()).hasSize(1);
+    }
+
     private void raise() {
         campus.gateway("a").sample("a/co2", 9);
         campus.pass(DELAY_S * 1000L);

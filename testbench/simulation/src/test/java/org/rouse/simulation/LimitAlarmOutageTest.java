@@ -1,7 +1,5 @@
 package org.rouse.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditQuery;
@@ -54,8 +54,9 @@ class LimitAlarmOutageTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"stuffy", "b1/co2"})
-void aShelvedAlarmComesBackFromABackupAndItsWholeLifeIsInTheAudit(String name, @TempDir Path folder) throws IOException {
+    @ValueSource(strings = {"stuffy", "b1/co2"})
+    void aShelvedAlarmComesBackFromABackupAndItsWholeLifeIsInTheAudit(String name, @TempDir Path folder)
+            throws IOException {
         Workshop shop = withTheTable(folder);
         shop.sample("b1/co2", "ppm", 900);
         shop.pass(60);

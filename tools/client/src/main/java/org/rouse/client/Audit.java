@@ -27,5 +27,6 @@ public record Audit(List<Item> records, @Nullable String next, List<String> miss
             @Nullable String priority,
             @Nullable Answer decision,
             @Nullable String change,
-            Status.@Nullable Alarm alarm, boolean mayBeUndone) {}
+            Status.@Nullable Alarm alarm,
+            boolean mayBeUndone) {}
 }

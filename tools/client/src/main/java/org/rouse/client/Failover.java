@@ -44,7 +44,10 @@ final class Failover {
 
     Failover withHeader(String header, String value) {
         Failover copy = new Failover(
-                servers.stream().map(server -> new Server(server, header, value)).toList(), patience);
+                servers.stream()
+                        .map(server -> new Server(server, header, value))
+                        .toList(),
+                patience);
         copy.preferred.set(preferred.get());
         return copy;
     }

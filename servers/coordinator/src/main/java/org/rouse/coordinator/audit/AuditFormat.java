@@ -19,7 +19,9 @@ public final class AuditFormat implements VolumeFormat<AuditRecord> {
             .thenComparingLong(record -> record.getDecision().getTxn().getCounter())
             .thenComparingLong(record -> record.getAlarm().getAlarm().getCount())
             .thenComparing(record -> record.getAlarm().getChange().equals(AuditRecorder.CLOSED))
-            .thenComparing(record -> record.toBuilder().clearMayBeUndone().build().toByteString(), ByteString.unsignedLexicographicalComparator());
+            .thenComparing(
+                    record -> record.toBuilder().clearMayBeUndone().build().toByteString(),
+                    ByteString.unsignedLexicographicalComparator());
 
     private static final int BLOCK_BYTES = 64 << 10;
 

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.audit;
 
-import org.rouse.messages.proto.Action;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.rouse.coordinator.history.Concerns;
 import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.AlarmIds;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -54,7 +54,9 @@ public final class AuditSearch {
         AuditPage.Builder marked = page.toBuilder();
         for (Action undoing : undoings) {
             marked.getRecordsBuilderList().stream()
-                    .filter(record -> record.getBuilding().equals(building) && record.getAtUs() > undoing.getUndoesAfterUs() && record.getAtUs() < undoing.getAtUs())
+                    .filter(record -> record.getBuilding().equals(building)
+                            && record.getAtUs() > undoing.getUndoesAfterUs()
+                            && record.getAtUs() < undoing.getAtUs())
                     .forEach(record -> record.setMayBeUndone(true));
         }
         return marked.build();

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.messages.proto.Action;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.volumes.VolumeStore;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
@@ -176,10 +176,10 @@ public final class Catalog implements ReplicatedService {
     public void answer(Question question, Consumer<Result> result) {
         if (question.getCatalog().hasAudit()) {
             List<Action> undoings = state.undoings();
- audit.read(
+            audit.read(
                     all -> CatalogLeader.reply(CatalogReply.newBuilder()
-                            .setAudit(
-                                    AuditSearch.withUndoneMarked(AuditSearch.page(all, question.getCatalog().getAudit()), "", undoings))),
+                            .setAudit(AuditSearch.withUndoneMarked(
+                                    AuditSearch.page(all, question.getCatalog().getAudit()), "", undoings))),
                     found -> result.accept(
                             found != null
                                     ? found

@@ -348,8 +348,11 @@ final class CatalogLeader {
             }
             if (change.action != null) {
                 int version = ClusterVersions.of(fact.getDirectory());
- Action action = Reasons.given(change.action, change.action.getWhy(), version);
- fact.setAction(Lineage.isForced(fact.getSite().getSite()) ? Reasons.undoing(action, state.lastActionUs(), version) : action);
+                Action action = Reasons.given(change.action, change.action.getWhy(), version);
+                fact.setAction(
+                        Lineage.isForced(fact.getSite().getSite())
+                                ? Reasons.undoing(action, state.lastActionUs(), version)
+                                : action);
             }
             fact.setFormat(ClusterVersions.of(fact.getDirectory()));
             host.release().requireWritable(fact.getFormat(), fact.build());

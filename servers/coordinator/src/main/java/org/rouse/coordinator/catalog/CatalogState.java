@@ -1,6 +1,5 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.messages.proto.Action;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.messages.ActionLog;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
 
@@ -95,7 +95,9 @@ final class CatalogState {
         return actions.select(recall);
     }
 
-    List<Action> undoings() { return actions.undoings(); }
+    List<Action> undoings() {
+        return actions.undoings();
+    }
 
     /** Zero if there has been none. */
     long lastActionUs() {

@@ -33,7 +33,7 @@ final class Lineage {
 
     private static final String FORCER = "an operator";
 
- private Lineage() {}
+    private Lineage() {}
 
     /** At the newest version that the founders who are up all know. */
     static Directory founded(Directory founding, CatalogHost host, long wallUs) {

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.history;
 
-import java.util.function.LongSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
@@ -72,7 +72,7 @@ public final class DecisionHistory {
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
     private LongSupplier steadyUs = () -> 0;
- private long mostBytes;
+    private long mostBytes;
     private long keepUs;
     private long crampedUntilUs = Long.MIN_VALUE;
     private boolean isDatingOldest;
@@ -112,9 +112,11 @@ public final class DecisionHistory {
     }
 
     /** Gives it the building's steady clock. A file expires only once that agrees with the date, which may be wrong. */
- void ageBy(LongSupplier clock) { steadyUs = clock; }
+    void ageBy(LongSupplier clock) {
+        steadyUs = clock;
+    }
 
- /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
+    /** Lets the history grow to this size, for the sake of decisions up to this age. Zero is for an age that is not known yet. */
     void keep(Duration time, int mostMib) {
         keepUs = time.toSeconds() * 1_000_000;
         mostBytes = (long) mostMib << 20;
@@ -165,7 +167,7 @@ public final class DecisionHistory {
         }
         timer.cancel();
         Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0), steadyUs.getAsLong());
- unwritten.clear();
+        unwritten.clear();
         writing.add(packed.block);
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {
@@ -360,7 +362,10 @@ public final class DecisionHistory {
             HistoryBlock times = outline(blocks(oldest)).orElse(HistoryBlock.getDefaultInstance());
             loop.execute(() -> {
                 isDatingOldest = false;
-                if (loop.wallUs() - times.getLatestUs() > keepUs && steadyUs.getAsLong() - times.getPackedSteadyUs() > keepUs && files.containsKey(oldest) && oldest != file) {
+                if (loop.wallUs() - times.getLatestUs() > keepUs
+                        && steadyUs.getAsLong() - times.getPackedSteadyUs() > keepUs
+                        && files.containsKey(oldest)
+                        && oldest != file) {
                     delete(oldest);
                     expire();
                 } else {

@@ -12,10 +12,12 @@ import org.rouse.shard.clients.EncodedDecision;
 
 /** A block of decisions, and its bytes in a file, which are worked out by whichever thread needs them first. */
 final class Packed {
-    final DecisionRun block; private final long steadyUs;
+    final DecisionRun block;
+    private final long steadyUs;
     private byte @Nullable [] bytes;
 
-    Packed(DecisionRun block, long steadyUs) { this.steadyUs = steadyUs;
+    Packed(DecisionRun block, long steadyUs) {
+        this.steadyUs = steadyUs;
         this.block = block;
     }
 
@@ -40,7 +42,8 @@ final class Packed {
                     .setFirst(first())
                     .setLast(block.cursor())
                     .setEarliestUs(times.getMin())
-                    .setLatestUs(times.getMax()).setPackedSteadyUs(steadyUs)
+                    .setLatestUs(times.getMax())
+                    .setPackedSteadyUs(steadyUs)
                     .build()
                     .writeDelimitedTo(out);
         } catch (IOException impossible) {

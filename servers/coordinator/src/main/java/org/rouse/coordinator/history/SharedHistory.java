@@ -1,11 +1,11 @@
 package org.rouse.coordinator.history;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
 import org.rouse.messages.proto.Decision;
@@ -112,9 +112,11 @@ public final class SharedHistory {
     }
 
     /** Gives it the building's steady clock. */
- public void ageBy(LongSupplier steadyUs) { own.ageBy(steadyUs); }
+    public void ageBy(LongSupplier steadyUs) {
+        own.ageBy(steadyUs);
+    }
 
- /** Whether its size is about to cut that time short, or does. Any thread may ask. */
+    /** Whether its size is about to cut that time short, or does. Any thread may ask. */
     public boolean fallsShort() {
         return own.fallsShort();
     }

@@ -64,7 +64,9 @@ final class Playback {
                 isSeen = sight.tick() >= unseenUntil
                         && Sight.valueOf(sight.text()).shows(role);
                 // The value from before a gap must not be shown beside the one that ends it.
- if (!hasANewValue || sight.tick() < tick) { show(sight.tick(), true, false); }
+                if (!hasANewValue || sight.tick() < tick) {
+                    show(sight.tick(), true, false);
+                }
             }
         }
         return next;

@@ -152,7 +152,8 @@ final class VolumeShelf {
             return false;
         }
         List<LogRange> held = Coverage.joined(ranges());
-        long reached = held.isEmpty() || format.isIrreplaceable() ? 0 : held.get(0).getAfter();
+        long reached =
+                held.isEmpty() || format.isIrreplaceable() ? 0 : held.get(0).getAfter();
         for (LogRange range : held) {
             if (range.getAfter() > reached) {
                 return true;

@@ -141,8 +141,11 @@ public final class VolumeStore<T> {
                                 && shelf.volumes().stream()
                                         .anyMatch(volume -> Coverage.contains(
                                                 volume.outline().getWholeThroughList(), start)));
-                if (index > 0 && shelf.hasAHole()) { whole = false; hasLostAVolume = true; }
- if (!whole) {
+                if (index > 0 && shelf.hasAHole()) {
+                    whole = false;
+                    hasLostAVolume = true;
+                }
+                if (!whole) {
                     ifLacking.run();
                 }
                 // Even a member that was whole asks, in case a file has gone since.

@@ -22,6 +22,9 @@ import org.rouse.shard.state.ShardState;
 final class AlarmTimers {
     private static final int MOST_AT_ONCE = 500;
     private static final long LEAST_WAIT_US = 10_000;
+    private static final long LATE_US = 1_000_000;
+    /** A late reading may have more behind it, of which one ends its excursion within the delay. */
+    private static final long BACKLOG_FOLLOWS_WITHIN_US = 5_000_000;
 
     private final Tenure tenure;
     private final Runnable onDue;
@@ -32,16 +35,24 @@ final class AlarmTimers {
     /** When each alarm that has an escalation is due for it, on the steady clock. */
     private Map<Calling, Long> escalations = Map.of();
 
+    private Map<String, Heard> heardByLimit = new HashMap<>();
     private long seenChanges = -1;
     private long seenVersion;
     private long nextEscalationUs = Long.MAX_VALUE;
 
     private record Calling(long id, long conditionId, long sinceWallUs, long afterMs) {}
 
+    /** When a device's newest sample was taken, and from when its silence means that it has no more. */
+    private record Heard(long takenUs, long caughtUpUs) {}
+
     /** {@code onDue} must call {@link #run}. */
     AlarmTimers(Tenure tenure, Runnable onDue) {
         this.tenure = tenure;
         this.onDue = onDue;
+        tenure.state()
+                .excursions()
+                .all()
+                .forEach(excursion -> heardByLimit.put(excursion.getLimit(), new Heard(newestSampleUs(excursion), 0)));
     }
 
     /** {@code changes} rises with each change to an alarm or a shelving. */
@@ -71,9 +82,12 @@ final class AlarmTimers {
     private long raiseLimits(long nowUs) {
         long nextUs = Long.MAX_VALUE;
         int raised = 0;
+        Map<String, Heard> earlier = heardByLimit;
+        heardByLimit = new HashMap<>();
         for (Excursion excursion : tenure.state().excursions().all()) {
             long dueUs = excursion.getOver() ? Math.min(nowUs, excursion.getDueSteadyUs()) : excursion.getDueSteadyUs();
-            if (dueUs <= nowUs && raised++ < MOST_AT_ONCE) {
+            long sureUs = excursion.getOver() ? dueUs : sureUs(excursion, earlier, nowUs);
+            if (sureUs <= nowUs && raised++ < MOST_AT_ONCE) {
                 tenure.log()
                         .record(Fact.newBuilder()
                                 .setRaised(Alarm.newBuilder()
@@ -83,10 +97,29 @@ final class AlarmTimers {
                                         .setSinceUs(tenure.wallUs(dueUs))
                                         .setCauseEnded(excursion.getOver())));
             } else {
-                nextUs = Math.min(nextUs, dueUs);
+                nextUs = Math.min(nextUs, sureUs);
             }
         }
         return nextUs;
+    }
+
+    /** When an excursion that has yet to end will be known to have lasted for its delay. */
+    private long sureUs(Excursion excursion, Map<String, Heard> earlier, long nowUs) {
+        long takenUs = newestSampleUs(excursion);
+        Heard heard = earlier.get(excursion.getLimit());
+        if (heard == null || heard.takenUs != takenUs) {
+            heard = new Heard(takenUs, nowUs - takenUs > LATE_US ? nowUs + BACKLOG_FOLLOWS_WITHIN_US : 0);
+        }
+        heardByLimit.put(excursion.getLimit(), heard);
+        long dueUs = excursion.getDueSteadyUs();
+        return takenUs >= dueUs ? dueUs : Math.max(dueUs, heard.caughtUpUs);
+    }
+
+    private long newestSampleUs(Excursion excursion) {
+        String device = excursion.getLimit().substring(excursion.getLimit().indexOf(':') + 1);
+        return tenure.plan().devices().containsKey(device)
+                ? tenure.state().device(device).sampledUs()
+                : Long.MAX_VALUE;
     }
 
     private long endShelvings(long nowUs) {

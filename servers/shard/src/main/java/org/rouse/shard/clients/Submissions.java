@@ -164,7 +164,9 @@ public final class Submissions {
                     .setLinesHash(linesHash)
                     .setDecision(Decision.newBuilder()
                             .setKey(key)
-                            .setBy(submit.getBy()).setByHand(submit.getByHand() && tenure.clusterVersion() >= Reasons.FIRST_VERSION).setWhy(Reasons.loggable(submit.getWhy(), tenure.clusterVersion())))
+                            .setBy(submit.getBy())
+                            .setByHand(submit.getByHand() && tenure.clusterVersion() >= Reasons.FIRST_VERSION)
+                            .setWhy(Reasons.loggable(submit.getWhy(), tenure.clusterVersion())))
                     .build());
             if (!tenure.quarantine().isEmpty() && tenure.quarantine().holds(client.lines())) {
                 refuse(

@@ -35,7 +35,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     }
 
     /** The pause that follows a forced recovery, whose last entry has this time. */
- public static Overhaul afterOverride(long lastKeptUs) {
+    public static Overhaul afterOverride(long lastKeptUs) {
         Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
         return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {}, false, lastKeptUs);
     }
@@ -96,15 +96,16 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
     }
 
     public LogEntry entry(String building, int clusterVersion, long logTerm, long steadyUs, long wallUs) {
- Mend.Builder logged = order.toBuilder().clearWhy();
+        Mend.Builder logged = order.toBuilder().clearWhy();
         if (order.hasPause()) {
             logged.getPauseBuilder()
                     .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
                     .setSinceWallUs(wallUs);
         }
-        
- boolean mayHaveLost = order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
- Action action = Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion);
+
+        boolean mayHaveLost =
+                order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
+        Action action = Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion);
         Mending.Builder mending = Mending.newBuilder()
                 .setLiftsAlarmIds(mayHaveLost)
                 .setLogTerm(logTerm)

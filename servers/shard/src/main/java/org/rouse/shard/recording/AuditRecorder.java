@@ -100,7 +100,8 @@ public final class AuditRecorder {
             return urgency == Urgency.MANUAL && decision.getRule().equals(Owners.TIME_IS_UP);
         }
         return urgency == Urgency.MANUAL
-                || decision.getByHand() || !decision.getWhy().isEmpty()
+                || decision.getByHand()
+                || !decision.getWhy().isEmpty()
                 || (decision.hasKey() && decision.getOpsList().stream().anyMatch(AuditRecorder::goesBeyondStoreBags));
     }
 

@@ -23,8 +23,10 @@ public enum Sight {
     }
 
     /** Until a device has joined again after a pause, the state has its values from before, or from a backup. */
- static Sight of(ShardState state, String device) {
-        return state.epoch().pause() != null || state.device(device).mustJoin() ? NOTHING : of(HealthFacts.shown(state, device));
+    static Sight of(ShardState state, String device) {
+        return state.epoch().pause() != null || state.device(device).mustJoin()
+                ? NOTHING
+                : of(HealthFacts.shown(state, device));
     }
 
     public boolean shows(TrendSample.Role role) {

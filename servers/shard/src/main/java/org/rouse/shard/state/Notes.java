@@ -75,7 +75,9 @@ public final class Notes {
         return actions.select(recall);
     }
 
-    public List<Action> undoings() { return actions.undoings(); }
+    public List<Action> undoings() {
+        return actions.undoings();
+    }
 
     /** Null unless the log says that no gateway serves the cell. */
     public @Nullable CellOutage outage(String cell) {

@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.tuples.Tuple;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.tuples.Tuple;
 
 /**
  * The alarms that wait for a person, oldest first. One closes when it has been acknowledged and its cause has ended, in either order.
@@ -147,7 +147,8 @@ public final class RaisedAlarms {
                 .toList();
         if (ofTheMatch.stream().noneMatch(known -> known.getText().equals(alarm.getText()))) {
             ofTheMatch.stream()
-                    .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId())).filter(known -> AlarmText.fitsButForNumbers(values, known.getText()))
+                    .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId()))
+                    .filter(known -> AlarmText.fitsButForNumbers(values, known.getText()))
                     .findFirst()
                     .ifPresent(known -> alarm.setLatestText(alarm.getText()).setText(known.getText()));
         }

@@ -1,6 +1,5 @@
 package org.rouse.verification.checks;
 
-import org.rouse.tuples.Value;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,13 +7,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.tuples.Value;
 import org.rouse.verification.checks.KnownAlarms.Alarm;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
@@ -25,21 +24,25 @@ final class AlarmsKept {
 
     static void check(History history, Findings findings) {
         Map<Alarm, List<Commit>> raised = new LinkedHashMap<>();
-        Map<Object, Alarm> firstOfCause = new HashMap<>(); Map<Alarm, Alarm> countedUnder = new HashMap<>(); for (Commit commit : history.commits()) {
+        Map<Object, Alarm> firstOfCause = new HashMap<>();
+        Map<Alarm, Alarm> countedUnder = new HashMap<>();
+        for (Commit commit : history.commits()) {
             Attempt attempt = commit.attempt();
             for (RecordedOp op : commit.ops()) {
                 if (op.bag().equals(Names.ALARMS) && op.tuple() != null) {
                     String subject = attempt.rule() != null ? attempt.rule() : requireNonNull(attempt.key());
                     Alarm alarm = new Alarm(commit.home(), KnownAlarms.RAISED, subject, AlarmText.of(op.tuple()));
- Alarm first = firstOfCause.computeIfAbsent(cause(history, alarm, op.tuple().fields()), any -> alarm);
- raised.computeIfAbsent(countedUnder.computeIfAbsent(alarm, any -> first),
-                                    any -> new ArrayList<>())
+                    Alarm first = firstOfCause.computeIfAbsent(
+                            cause(history, alarm, op.tuple().fields()), any -> alarm);
+                    raised.computeIfAbsent(countedUnder.computeIfAbsent(alarm, any -> first), any -> new ArrayList<>())
                             .add(commit);
                 }
             }
         }
         KnownAlarms known = new KnownAlarms(history);
-        Map<Alarm, Long> counts = new LinkedHashMap<>(); known.ofKind(KnownAlarms.RAISED).forEach((alarm, count) -> counts.merge(countedUnder.getOrDefault(alarm, alarm), count, Long::sum));
+        Map<Alarm, Long> counts = new LinkedHashMap<>();
+        known.ofKind(KnownAlarms.RAISED)
+                .forEach((alarm, count) -> counts.merge(countedUnder.getOrDefault(alarm, alarm), count, Long::sum));
         // A shard that has run out of room counts the rest under one subject.
         counts.keySet().stream()
                 .filter(alarm -> alarm.subject().equals(Names.ALARMS))
@@ -69,7 +72,11 @@ final class AlarmsKept {
         if (rule == null || rule.when().stream().anyMatch(line -> line.is(Line.Verb.GET))) {
             return alarm;
         }
-        return List.of(alarm.building(), alarm.subject(),
-                values.stream().map(value -> value instanceof Value.Decimal ? Value.of(0) : value).toList());
+        return List.of(
+                alarm.building(),
+                alarm.subject(),
+                values.stream()
+                        .map(value -> value instanceof Value.Decimal ? Value.of(0) : value)
+                        .toList());
     }
 }

@@ -62,7 +62,8 @@ final class AuditRows {
             Cells cells = cells(item);
             lines.add(times.local(Instant.parse(item.at())) + (cells.by == null ? "" : "  by " + cells.by) + "  "
                     + (item.action() != null ? "" : item.kind() + (cells.id == null ? "" : " " + cells.id) + " ")
-                    + what(item, cells) + "  " + cells.subject + (cells.priority == null ? "" : " (" + cells.priority + ")")
+                    + what(item, cells) + "  " + cells.subject
+                    + (cells.priority == null ? "" : " (" + cells.priority + ")")
                     + (cells.detail == null ? "" : "\n  " + cells.detail.replace("\n", "\n    "))
                     + (cells.why == null ? "" : "\n  why: " + cells.why.replace("\n", "\n    ")));
         }
