@@ -35,6 +35,13 @@ cannot vouch for itself. `no-match-forgotten` does use it, to ask whether a firi
 **A lost majority is inferred from the faults,** not from what the coordinators say. Otherwise a shard that failed to
 elect a leader would excuse itself from the time bounds.
 
+**A reading is dated by its device's `sample` line,** and by the scenario only if the device had no power then. At first
+commits were placed by the scenario's time, and matches by the `sample` line. On one machine the two are equal. On
+several, the merge corrects each clock, and a correction of +0.531 ms gave each commit to the match before its own. One
+run failed `no-silent-miss` 4,108 times, on matches such as a rule's last, and a real miss could have hidden behind the
+next commit. The run's power cuts were the first suspect, and had no part in it. Adding the clocks' uncertainty to the
+comparison would have misplaced the commits of matches shorter than that.
+
 ## Measured
 600 random scenarios under `rouse sim` (16 devices, two buildings, seven random rules, 25 requests; 446 with faults;
 22,975 commits) raised no violation. Each record was then damaged once in each of five ways, by a throwaway script:

@@ -59,6 +59,7 @@ public final class History {
     private final Map<String, DeviceHistory> devices = new LinkedHashMap<>();
     private final Map<String, BagHistory> bags = new LinkedHashMap<>();
     private final Map<Integer, Stimulus> stimuli = new HashMap<>();
+    private final Map<Integer, Long> takenUsByRow = new HashMap<>();
     private final Map<String, Pattern> patterns = new ConcurrentHashMap<>();
 
     /** Throws {@link BadRecordException} if the record is not of this scenario's site. */
@@ -93,6 +94,7 @@ public final class History {
         linkFollowUps();
         spread(devices.values()).forEach(device -> device.index(slackUs));
         spread(bags.values()).forEach(BagHistory::index);
+        dateStimuli();
         commits.forEach(commit -> timedStages.addAll(TimedStage.of(commit)));
         timedStages.forEach(stage -> stage.parts().forEach(part -> stagesByPart.put(part, stage)));
     }
@@ -215,10 +217,29 @@ public final class History {
         return stimuli.get(row);
     }
 
+    /** Whether the stimulus came while its device had no power. */
+    public boolean wentUnseen(Stimulus stimulus) {
+        DeviceHistory device = device(stimulus.device());
+        return device != null
+                && device.interrupted()
+                && outages.unpowered(device).touches(stimulus.atUs(), stimulus.atUs());
+    }
+
     /** When the room first showed what this line published. */
     public long takenUs(DeviceLine publish) {
-        Stimulus stimulus = stimuli.get(publish.row());
-        return stimulus == null ? publish.atUs() : Math.min(stimulus.atUs(), publish.atUs());
+        return Math.min(takenUsByRow.getOrDefault(publish.row(), Spans.FOREVER_US), publish.atUs());
+    }
+
+    /** A match begins at a {@code sample} line, which a corrected clock moves. So the scenario dates only what no device saw happen. */
+    private void dateStimuli() {
+        stimuli.values().stream()
+                .filter(this::wentUnseen)
+                .forEach(unseen -> takenUsByRow.put(unseen.row(), unseen.atUs()));
+        for (DeviceLine line : record.devices()) {
+            if (line.event() == DeviceLine.Event.SAMPLE && stimuli.containsKey(line.row())) {
+                takenUsByRow.putIfAbsent(line.row(), line.atUs());
+            }
+        }
     }
 
     /** What an {@code rd} or {@code none} needed. Without a recorded pattern, an {@code rd} needs its very tuple. */

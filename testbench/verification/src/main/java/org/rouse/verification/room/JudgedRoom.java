@@ -22,7 +22,6 @@ import org.rouse.site.Point;
 import org.rouse.tuples.Tuple;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
-import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Spans;
@@ -48,9 +47,9 @@ public final class JudgedRoom {
                 .extras(RecordLine.ShownSample.class)
                 .forEach(line -> shownUs.merge(new Id(line.device(), line.id()), line.atUs(), Math::min));
         for (Stimulus stimulus : history.scenario().stimuli()) {
-            DeviceHistory device = requireNonNull(history.device(stimulus.device()));
-            if (device.interrupted() && history.outages().unpowered(device).touches(stimulus.atUs(), stimulus.atUs())) {
-                unseen.computeIfAbsent(device.name(), name -> new ArrayList<>()).add(stimulus);
+            if (history.wentUnseen(stimulus)) {
+                unseen.computeIfAbsent(stimulus.device(), name -> new ArrayList<>())
+                        .add(stimulus);
             }
         }
     }
