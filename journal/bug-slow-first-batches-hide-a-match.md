@@ -15,13 +15,21 @@ The records do not say how a sample was dated, so they cannot tell which of the 
 
 **Wrong guesses.** A waiting verdict is not lost at a failover, since its steps are logged. And the checks need not learn of unplanned changes of leader: that would have excused the first two causes.
 
-## Still open
+## A delay that cannot be measured
 
 A delay before the process reads the message cannot be measured. If every batch of a session has had it, the leader cannot tell it from a slow way to the gateway, and must not date a sample early, since timers count from that date.
-`MissedTest` shows a 6 s match that passes for 3 s.
+`MissedTest` has a 6 s match that passed for 3 s.
 
-| option | why not yet |
+| option | result |
 |---|---|
 | Take no samples until a round trip is quick | A slow line, or a leader that is behind, would then hear no smoke. |
 | Split the round trip by the date | A wrong date would run timers out early. |
-| Log with each step how late it may be, which the round trip bounds, and say "may have missed" where that matters | The likely fix, not tried. The steps must be kept that much longer, and `honest-doubt` must learn of slow batches. |
+| Keep the gateway's clock offset from an earlier session | Not tried. A gateway that has just booted has none, so the doubt is needed anyway. |
+| Log with each step how late it may be, which the round trip bounds, and say "may have missed" where that matters | **Chosen.** |
+
+A sample carries the bound only if it is over a second, the error that rules allow any date. So a healthy cluster logs the same bytes as before. The bound follows the sample into the steps, the feeds and the next leader.
+`LateDates` finds the stretches in which the lines may have held, and records each that is long enough and has no commit or verdict. A late end makes a `missed` record a doubt, and between alternatives it makes a takeover.
+
+A stretch ends at each step that fails the rule by its bag alone, whatever its date. Without that, a match that had fired would account for the next one.
+
+**The price.** The bound is the whole round trip, so a gateway that was only slow to read its roster can cause a doubt about a match that never was. The records do not show round trips, so `honest-doubt` accepts such a doubt only near a recorded fault. It is unchanged.

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
@@ -373,7 +372,6 @@ class MissedTest {
     }
 
     @Test
-    @KnownBug(name = "slow-first-batches-hide-a-match", failsWith = "the records of the match")
     void aMatchIsOnRecordThoughTheNetworkHeldUpEachBatchOfItsSession() {
         assertThat(reasonsAfterASlowStart(0)).as("the records of the match").hasSize(1);
     }

@@ -35,6 +35,15 @@ final class TestLog {
 
     /** The new leader has what was committed, through a snapshot, and nothing that was only proposed. */
     void electAnother() {
+        elect(false);
+    }
+
+    /** The new leader has followed the log, so that it knows of no outage. */
+    void electAFollower() {
+        elect(true);
+    }
+
+    private void elect(boolean hasFollowed) {
         Shard former = shard;
         if (former != null) {
             former.stoppedLeading();
@@ -55,7 +64,11 @@ final class TestLog {
                 return building;
             }
         });
-        if (former != null) {
+        if (hasFollowed) {
+            for (int index = 0; index < committed.size(); index++) {
+                next.apply(index + 1L, term - 1, committed.get(index));
+            }
+        } else if (former != null) {
             next.restore(former.snapshot().get());
         }
         shard = next;

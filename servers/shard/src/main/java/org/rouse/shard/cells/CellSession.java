@@ -328,7 +328,8 @@ final class CellSession {
             Cells.Listener listener) {
         long nowUs = tenure.steadyUs();
         Transit transit = transit(link.sending, message, cameUs).longerBy(nowUs - cameUs);
-        sentByUs = nowUs - transit.atLeastMs() * 1_000;
+        int doubtMs = doubtMs(link.sending, message, cameUs, transit);
+        sentByUs = nowUs - (transit.atLeastMs() + doubtMs) * 1_000;
         int epoch = link == main ? serving.issuedEpoch(spec) : 0;
         Session current = link.session;
         if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
@@ -359,7 +360,7 @@ final class CellSession {
             } else if (device != null && (!item.hasSample() || ration.allowsSample(nowUs))) {
                 GatewayItem meant = isForThisLeader(link.sending, message) ? item : withoutVerdict(item);
                 if (meant != null) {
-                    listener.heard(device, transit.aged(meant));
+                    listener.heard(device, Transit.withDoubt(transit.aged(meant), doubtMs));
                 }
             }
         }
@@ -442,6 +443,17 @@ final class CellSession {
         }
         long roundTripUs = Math.max(0, cameUs - Math.max(message.getLeaderUs(), of.rosterSentUs));
         return of.roundTrips.add(roundTripUs, tenure.steadyUs());
+    }
+
+    /** By how much the batch's samples may be dated too late. One of an earlier session was sent to this node too, and echoes its clock. */
+    private int doubtMs(@Nullable Session of, FromGateway message, long cameUs, Transit transit) {
+        if (!message.hasLeaderUs() || tenure.clusterVersion() < 4) {
+            return 0;
+        }
+        return Transit.doubtMs(
+                isForThisLeader(of, message)
+                        ? transit.atMostMs() - transit.atLeastMs()
+                        : (cameUs - message.getLeaderUs()) / 1_000);
     }
 
     private boolean continues(Session current, String gateway, FromGateway message) {

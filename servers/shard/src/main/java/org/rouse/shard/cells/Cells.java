@@ -232,7 +232,7 @@ public final class Cells {
         return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
     }
 
-    /** The newest batch from the device's cell had been sent by then, so it says nothing of any later time. */
+    /** The newest batch from the device's cell may have been sent as early as this, so it says nothing of any later time. */
     public long sentByUs(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());
         return cell == null ? tenure.steadyUs() : cell.sentByUs;

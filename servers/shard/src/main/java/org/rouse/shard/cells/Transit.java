@@ -15,6 +15,26 @@ record Transit(long atMostMs, long atLeastMs) {
     /** Of a batch that echoes no stamp of this leader's. No sensor's offer in it is young enough to count. */
     static final Transit UNKNOWN = new Transit(2_000, 0);
 
+    /** Rules allow for so much error in any sample's date. */
+    private static final long USUAL_ERROR_MS = 1_000;
+
+    /** No connection outlasts such a delay. */
+    private static final long LONGEST_MS = 3_600_000;
+
+    /** A delay that a batch may or may not have had, as its samples tell of it. */
+    static int doubtMs(long unsureMs) {
+        return unsureMs <= USUAL_ERROR_MS ? 0 : (int) Math.min(unsureMs, LONGEST_MS);
+    }
+
+    /** The item with its batch's doubt, in place of any that the gateway has claimed. */
+    static GatewayItem withDoubt(GatewayItem item, int doubtMs) {
+        return !item.hasSample() || item.getSample().getMayBeOlderMs() == doubtMs
+                ? item
+                : item.toBuilder()
+                        .setSample(item.getSample().toBuilder().setMayBeOlderMs(doubtMs))
+                        .build();
+    }
+
     /** With a wait in the leader's own queues, which no round trip can tell from a slow way to the gateway. */
     Transit longerBy(long waitedUs) {
         return new Transit(atMostMs + (waitedUs + 999) / 1_000, atLeastMs + waitedUs / 1_000);

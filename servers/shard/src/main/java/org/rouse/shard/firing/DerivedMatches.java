@@ -66,7 +66,7 @@ final class DerivedMatches {
         if (stepUs != null) {
             verdicts.judgeUnknownTimes(stepUs);
         }
-        if (takeovers.follow(stepUs)) {
+        if (takeovers.follow(stepUs == null ? null : Long.valueOf(Math.min(stepUs, timeline.earliestUs(stepUs))))) {
             history.touch();
         }
     }

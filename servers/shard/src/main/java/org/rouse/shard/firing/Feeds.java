@@ -265,6 +265,8 @@ public final class Feeds {
         firings.watermarks.datedEarlyBy(feed.getBuilding(), peers.earlyByUs(feed.getBuilding()));
         // A change that its rules have yet to see must not share this earlier date.
         tenure.agenda().matchNow();
+        feed.getChangesList()
+                .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs()));
         tenure.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
         tenure.wakeups().signal(feed.getBuilding());

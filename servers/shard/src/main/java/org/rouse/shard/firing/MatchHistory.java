@@ -18,7 +18,7 @@ import org.rouse.shard.state.Lists;
  * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
- * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind or skipped time to account for.
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind or skipped time, or a late date, to account for.
  */
 final class MatchHistory {
     final MatchTimeline timeline;
@@ -230,7 +230,11 @@ final class MatchHistory {
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
         if (timeline.isOnOneBag
-                ? Lists.any(timeline.tracks, track -> track.wasBlind() || track.hasAny(Track.Step::isSkipped))
+                ? Lists.any(
+                        timeline.tracks,
+                        track -> track.wasBlind()
+                                || track.hasAny(Track.Step::isSkipped)
+                                || track.hasAny(Track.Step::mayBeLate))
                 : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {

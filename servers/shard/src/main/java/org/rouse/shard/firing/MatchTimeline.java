@@ -47,6 +47,7 @@ final class MatchTimeline {
     final boolean isOnOneBag;
 
     private final Tenure tenure;
+    private final Watermarks watermarks;
     private final List<Match> matches = new ArrayList<>(2);
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
@@ -100,6 +101,7 @@ final class MatchTimeline {
     /** @param startUs when the first steps are taken to have happened, if the log has none */
     MatchTimeline(Tenure tenure, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
         this.tenure = tenure;
+        this.watermarks = watermarks;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
                 .map(Line.Seek.class::cast)
@@ -256,7 +258,7 @@ final class MatchTimeline {
         }
         long nowUs = Math.max(tenure.steadyUs(), newestUs + 1);
         Long breakUs = revealBreak(sight);
-        Long skippedUs = addSummaries();
+        Long skippedUs = addSummaries(sight);
         if (skippedUs != null) {
             breakUs = breakUs == null ? skippedUs : Long.valueOf(Math.min(breakUs, skippedUs));
             newestUs = Math.max(newestUs, skippedUs);
@@ -323,9 +325,27 @@ final class MatchTimeline {
         }
         atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
         atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
+        long earliestUs = neededUs < atUs ? earliestUs(horizonUs) : OPEN;
         for (Track track : tracks) {
             track.forgetBefore(atUs);
+            if (earliestUs < atUs) {
+                track.reachBackTo(earliestUs);
+            }
         }
+    }
+
+    /** The earliest time of the steps from this one on that may be dated late, or {@link Long#MAX_VALUE} if none may. */
+    long earliestUs(long fromUs) {
+        long earliestUs = OPEN;
+        for (Track track : tracks) {
+            List<Step> steps = track.steps();
+            for (int index = steps.size() - 1; index >= 0 && steps.get(index).atUs() >= fromUs; index--) {
+                if (steps.get(index).mayBeLate()) {
+                    earliestUs = Math.min(earliestUs, steps.get(index).earliestUs());
+                }
+            }
+        }
+        return earliestUs;
     }
 
     /** The time before which all must go, to keep to so many steps of a line and so many matches. */
@@ -372,13 +392,17 @@ final class MatchTimeline {
             ownTimesUs.put(atUs, Track.EVER_US);
         }
         for (Map.Entry<Track, Step> step : news.entrySet()) {
-            step.getKey().add(step.getValue().dated(atUs, isGuess));
+            step.getKey().add(step.getValue().dated(atUs, isGuess).lateBy(lateByUs(sight)));
         }
         return atUs;
     }
 
+    private long lateByUs(Sight sight) {
+        return sight.changedUs == null ? 0 : watermarks.lateByUs(sight.changed);
+    }
+
     /** Puts the readings that a sample has replaced before it. */
-    private @Nullable Long addSummaries() {
+    private @Nullable Long addSummaries(Sight sight) {
         Map<Track, Step> news = new LinkedHashMap<>(0);
         long atUs = Track.EVER_US;
         for (Track track : tracks) {
@@ -395,7 +419,8 @@ final class MatchTimeline {
                             step.getValue().tuples(),
                             false,
                             false,
-                            step.getValue().watch()));
+                            step.getValue().watch(),
+                            lateByUs(sight)));
         }
         return news.isEmpty() ? null : atUs;
     }

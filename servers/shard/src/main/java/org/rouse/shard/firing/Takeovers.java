@@ -129,7 +129,8 @@ final class Takeovers {
         Set<String> unheard = new TreeSet<>();
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
-                Predicate<Track> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
+                Predicate<Track> isUnknown =
+                        track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs) || track.mayHoldEarlyAt(atUs);
                 if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
                 }
@@ -158,7 +159,8 @@ final class Takeovers {
         }
         List<Track> carriers = group.stream()
                 .filter(other -> !other.equals(joiner) && other.mayHold(other.at(atUs - 1)))
-                .filter(other -> other.isUnheardAt(atUs) || other.at(atUs - 1).isUnobserved())
+                .filter(other ->
+                        other.isUnheardAt(atUs) || other.at(atUs - 1).isUnobserved() || other.mayFailEarlyAt(atUs - 1))
                 .toList();
         Predicate<Track> isCarrier = Set.copyOf(carriers)::contains;
         if ((carriers.isEmpty() && before != Track.Watch.BLIND)

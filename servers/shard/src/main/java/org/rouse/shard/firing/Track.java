@@ -68,8 +68,13 @@ final class Track {
      *
      * @param isCrowded too many tuples fitted to keep. It then has one if the whole rule matched, and none if not
      * @param isGuess its time is only a lower bound
+     * @param lateByUs it may have happened so much before its time
      */
-    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
+    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs) {
+        Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
+            this(atUs, tuples, isCrowded, isGuess, watch, 0);
+        }
+
         static Step of(RulePast.Step logged) {
             return new Step(
                     logged.getAtSteadyUs(),
@@ -80,7 +85,25 @@ final class Track {
                             ? Watch.SKIPPED
                             : logged.getBlind()
                                     ? Watch.BLIND
-                                    : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED);
+                                    : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED,
+                    logged.getLateByUs());
+        }
+
+        boolean mayBeLate() {
+            return lateByUs > 0;
+        }
+
+        long earliestUs() {
+            return atUs - lateByUs;
+        }
+
+        /** Whether it may have happened by this time, though it is dated after it. */
+        boolean mayPrecede(long us) {
+            return us >= earliestUs() && us < atUs;
+        }
+
+        Step lateBy(long us) {
+            return us == lateByUs ? this : new Step(atUs, tuples, isCrowded, isGuess, watch, us);
         }
 
         boolean isUnobserved() {
@@ -100,6 +123,7 @@ final class Track {
                     .setAtSteadyUs(atUs)
                     .setTooManyTuples(isCrowded)
                     .setTimeIsAGuess(isGuess)
+                    .setLateByUs(lateByUs)
                     .setSkipped(isSkipped())
                     .setUnobserved(isUnobserved() && clusterVersion >= 4)
                     .setBlind(watch == Watch.BLIND && clusterVersion >= 4);
@@ -191,6 +215,15 @@ final class Track {
             index -= 2;
         }
         return steps.get(index).atUs;
+    }
+
+    /** Whether a step that is dated after this time may have made the line fail by then. */
+    boolean mayFailEarlyAt(long atUs) {
+        return hasAny(step -> step.mayPrecede(atUs) && !mayHold(step));
+    }
+
+    boolean mayHoldEarlyAt(long atUs) {
+        return hasAny(step -> step.mayPrecede(atUs) && mayHold(step));
     }
 
     boolean wasBlind() {
@@ -328,6 +361,12 @@ final class Track {
         while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
             steps.remove(0);
         }
+    }
+
+    /** Makes the first step stand for forgotten ones, which may have happened as early as this. */
+    void reachBackTo(long earliestUs) {
+        steps.set(0, steps.get(0).lateBy(Math.max(0, steps.get(0).atUs - earliestUs)));
+        unlogged = steps.size();
     }
 
     /** The steps that the log lacks, or all. The log is taken to have them from now on. */

@@ -30,6 +30,7 @@ final class Verdicts {
     private final MatchTimeline timeline;
     private final Takeovers takeovers;
     private final Inquiries inquiries;
+    private final LateDates lateDates;
     private final Rule rule;
     private final long dwellUs;
 
@@ -60,6 +61,7 @@ final class Verdicts {
         rule = trigger.rule;
         dwellUs = trigger.dwellUs();
         timeline = history.timeline;
+        lateDates = new LateDates(trigger, history, match -> wasDue(match) || (dwellUs == 0 && stillWaits(match)));
         Match first = timeline.current();
         firstBeganUs = first == null ? Track.EVER_US : timeline.beganUs(first);
     }
@@ -93,7 +95,7 @@ final class Verdicts {
                 neededUs = Math.min(neededUs, takeover.atUs() - 1);
             }
         }
-        return neededUs;
+        return Math.min(neededUs, lateDates.judge());
     }
 
     /** The steps are about to go, so nothing can be waited for. */
@@ -110,6 +112,7 @@ final class Verdicts {
 
     /** A new step can show that there may have been a match where the timeline has none, since it lacks what some line showed then. */
     void judgeUnknownTimes(long stepUs) {
+        lateDates.judgeForgottenTimes(stepUs);
         for (Track track : timeline.isOnOneBag ? List.<Track>of() : timeline.tracks) {
             if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
                 if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
@@ -248,6 +251,7 @@ final class Verdicts {
             } else if (!isSure) {
                 List<String> unknown = bagsOf(track -> track.isBlindAt(match.beginUs() - 1)
                         || track.isBlindAt(match.endUs())
+                        || track.mayFailEarlyAt(match.endUs() - 1)
                         || timeline.truth.times(match.beginUs(), match.endUs()).stream()
                                 .anyMatch(atUs -> isUnknown(track, match, atUs)));
                 failures.mayHaveMissed(
@@ -297,7 +301,11 @@ final class Verdicts {
         Long sinceUs = null;
         for (long atUs : times) {
             long untilUs = Objects.requireNonNullElse(times.higher(atUs), match.endUs());
-            if (!timeline.truth.holds(atUs, track -> track.isUnheardAt(untilUs - 1) || isUnknown(track, match, atUs))) {
+            if (!timeline.truth.holds(
+                    atUs,
+                    track -> track.isUnheardAt(untilUs - 1)
+                            || mayEndTooSoon(track, match, untilUs)
+                            || isUnknown(track, match, atUs))) {
                 sinceUs = null;
                 continue;
             }
@@ -309,6 +317,11 @@ final class Verdicts {
         return false;
     }
 
+    /** Whether a late date may hide that the line failed before this time, and before the match's timer ran out. */
+    private boolean mayEndTooSoon(Track track, Match match, long untilUs) {
+        return track.mayFailEarlyAt(Math.min(untilUs - 1, timeline.beganUs(match) + dwellUs));
+    }
+
     /** Whether no answer can tell any more what the line showed at this time of a match. */
     private boolean isUnknown(Track track, Match match, long atUs) {
         Step step = track.at(atUs);
@@ -316,6 +329,7 @@ final class Verdicts {
         long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
         return step.isUnobserved()
                 || track.isBlindAt(atUs)
+                || track.mayFailEarlyAt(atUs)
                 || (!timeline.isOnOneBag
                         && (step.isGuess()
                                 || (track.isForgottenAt(fromUs)

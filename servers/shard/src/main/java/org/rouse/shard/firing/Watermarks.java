@@ -47,6 +47,7 @@ public final class Watermarks {
         long backlogUs = Track.EVER_US;
         long beforeGapUs = Track.EVER_US;
         long askedUs = Track.EVER_US;
+        long lateByUs;
     }
 
     public Watermarks(Tenure tenure, Cells cells) {
@@ -88,6 +89,19 @@ public final class Watermarks {
         return tenure.plan().imports(bag) ? earlyByUs.getOrDefault(Names.building(bag), 0L) : 0;
     }
 
+    void datedLateBy(String bag, int atMostMs) {
+        hearing(bag).lateByUs = atMostMs * 1_000L;
+    }
+
+    /** By how much the bag's newest change may be dated too late. */
+    long lateByUs(String bag) {
+        if (tenure.plan().devices().containsKey(bag) && !tenure.isPaused()) {
+            return tenure.state().device(bag).lateByUs();
+        }
+        Hearing hearing = hearings.get(bag);
+        return hearing == null ? 0 : hearing.lateByUs;
+    }
+
     /** The watermark that the bag had before the gap that its newest sample tells of. */
     long beforeGap(String bag) {
         Hearing hearing = hearings.get(bag);
@@ -99,6 +113,7 @@ public final class Watermarks {
         if (item.hasSample()) {
             Sample sample = item.getSample();
             Hearing hearing = hearing(device.getName());
+            hearing.lateByUs = sample.getMayBeOlderMs() * 1_000L;
             // Between the two ends of an overflow the device is heard, and passes readings over all the same.
             hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : Track.EVER_US;
             if (sample.hasAfterPreviousMs()

@@ -23,6 +23,7 @@ final class SampleFilter {
     /** A copy, since a parsed message also carries any fields that this release does not know. */
     Sample sound(String device, Sample heard) {
         Sample.Builder sample = Sample.newBuilder()
+                .setMayBeOlderMs(heard.getMayBeOlderMs())
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
                 .setPoint(heard.getPoint())

@@ -114,6 +114,7 @@ final class DeviceFacts {
                 sample.hasAfterPreviousMs() || (sample.getKind() != Sample.Kind.BOOT && !device.expiries.isEmpty());
         device.sampledUs = sampled.getTakenSteadyUs();
         device.looselyDated = sample.hasAfterPreviousMs();
+        device.lateByUs = sample.getMayBeOlderMs() * 1_000L;
         if (state.factVersion < 3) {
             long unseenUs = lostCount ? device.outageUs : 0;
             device.expiries.replaceAll((id, atUs) -> atUs - unseenUs);
@@ -124,6 +125,7 @@ final class DeviceFacts {
         }
         if (state.factVersion >= 4 || (state.factVersion == 3 && !device.looselyDated)) {
             state.shelves.feed().dateFact(device.sampledUs);
+            state.shelves.feed().doubtDate(sample.getMayBeOlderMs());
         }
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {

@@ -68,9 +68,10 @@ public final class DeviceState {
     @Nullable
     SkippedReadings skipped;
 
-    /** These two are for a leader's rules, which read them as it logs the fact. They are in no snapshot. */
+    /** These three are for a leader's rules, which read them as it logs the fact. They are in no snapshot. */
     boolean looselyDated;
 
+    long lateByUs;
     long lastExpired;
 
     final TreeMap<Long, PendingPart> pending = new TreeMap<>();
@@ -308,6 +309,11 @@ public final class DeviceState {
     /** Whether its newest sample is from before a power cut, and so may be younger than {@link #sampledUs} says. */
     public boolean isLooselyDated() {
         return looselyDated;
+    }
+
+    /** How much older its newest sample may be than {@link #sampledUs} says. */
+    public long lateByUs() {
+        return lateByUs;
     }
 
     public @Nullable SkippedReadings skipped() {

@@ -21,6 +21,7 @@ public final class FeedLog {
     private long cursor;
     private long keptBytes;
     private long takenUs;
+    private int mayBeOlderMs;
     /** The cursor of each bag's last change that no new epoch or restore made. */
     private final Map<String, Long> lastNews = new TreeMap<>();
     /** Any bag may have had news up to this cursor, since none is noted before cluster version 4. */
@@ -50,7 +51,11 @@ public final class FeedLog {
     }
 
     void add(String bag, BagChange.Builder change) {
-        keep(change.setCursor(cursor + 1).setBag(bag).setTakenSteadyUs(takenUs).build());
+        keep(change.setCursor(cursor + 1)
+                .setBag(bag)
+                .setTakenSteadyUs(takenUs)
+                .setMayBeOlderMs(mayBeOlderMs)
+                .build());
     }
 
     /** The changes of this fact come of a sample that was taken then, or of a commit that was made then. */
@@ -58,8 +63,14 @@ public final class FeedLog {
         takenUs = steadyUs;
     }
 
+    /** The sample of this fact may be so much older than its date. */
+    void doubtDate(int byMs) {
+        mayBeOlderMs = byMs;
+    }
+
     void endFact(boolean isNews) {
         takenUs = 0;
+        mayBeOlderMs = 0;
         if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {
             return;
         }
