@@ -16,7 +16,7 @@ each paid for standing in the channel's queue.
 | Pauses of up to 8 s on a busy channel (`63f4072`, reverted) | 3.5% | 1.3% | 15 s |
 | The same, but only until the challenge | 2.5% | 1.3% | 17 s |
 
-I landed the fourth on 21 cells' evidence (1.6%), which was luck. Each of these also keeps a single wiped device from its
+I chose the fourth on 21 cells' evidence (1.6%), which was luck. Each of these also keeps a single wiped device from its
 pending parts for longer, and that has a promised bound. A blank device cannot know whether it has ever joined. Its gateway does.
 
 ## Turns from the gateway

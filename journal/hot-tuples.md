@@ -8,7 +8,7 @@ second.
 
 ## Options
 
-1. **Abort and retry on conflict.** The brief's livelock. Not built.
+1. **Abort and retry on conflict.** It livelocks. Not built.
 2. **Queue by rank** (commit 7bb5485): nobody aborts, but each user pays a round trip.
 3. **Batch:** bind all who wait, ask them together, decide them together. One slow or dead device holds the whole batch,
    and a newcomer waits for the next. Not built, since the next option contains it.

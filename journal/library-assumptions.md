@@ -36,8 +36,8 @@ depth that fits depends on the compiler of the moment.
 
 ## A second reading
 
-Another model read the sources of the HiveMQ MQTT client's connect, publish and session handlers, and of MicroRaft 0.9's node,
-log, state and request handlers. Of Vert.x it read the HTTP/1 connection, request and response, and of Netty the TLS handshake,
+A reviewer read the sources of the HiveMQ MQTT client's connect, publish and session handlers, and of MicroRaft 0.9's node,
+log, state and request handlers. Of Vert.x the reviewer read the HTTP/1 connection, request and response, and of Netty the TLS handshake,
 both from snapshots a little older than the releases in use (5.2.0 and 4.2.8).
 
 | assumed | in fact | fix | test |

@@ -20,7 +20,8 @@ The guess was that BoringSSL would be needed. Echoing 200-byte messages between 
 | echoes a second | 473,000 | 343,000 |
 | processor time a handshake, both ends, cold | 16 ms | 10 ms |
 
-Once a connection's waiting messages go out as one buffer, the cipher hardly shows. So there is no native library. Epoll was not measured.
+Once a connection's waiting messages go out as one buffer, the cipher hardly shows. So there was no native library at first. Epoll was not measured.
+BoringSSL came later for the sake of the last row; see [coming back](coming-back.md).
 
 ## Handshakes have threads of their own
 That last row was the real trouble. After a coordinator restarts, 300 gateways dial it together. With handshakes on the socket

@@ -70,7 +70,7 @@ def _expect_told(desk, owner):
 
 
 def rule_under_a_hold(desk):
-    """The brief's safety fault: a rule opens a damper and starts a fan that somebody holds."""
+    """A safety fault: a rule opens a damper and starts a fan that somebody holds."""
     base, held, purge, vent = (desk.record.stamp() for _ in range(4))
     owner, release = f"client:h{held}", f'release {FAN} ("position") as client:h{held}'
     desk.carry_out(_put(DAMPER, base), _put(FAN, base), priority="safety")
