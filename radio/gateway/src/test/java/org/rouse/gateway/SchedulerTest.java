@@ -146,6 +146,22 @@ class SchedulerTest {
         assertThat(cell.callsMade - calls).isPositive().isLessThan(8 * (cell.framesSent - frames));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aDeviceThatNoLongerVotesAtItsCallsIsSentAFrame(int hops) {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(hops, 0));
+        for (int value = 0; value < 20; value++) {
+            cell.command(0, 1, value);
+            cell.clock.advance(3 * SECOND);
+        }
+        cell.fault("a0", Action.KILL, true);
+        int frames = cell.framesSent;
+        cell.command(0, 1, 50);
+        cell.clock.advance(SECOND);
+
+        assertThat(cell.framesSent).isGreaterThan(frames);
+    }
+
     @Test
     void aDeviceThatHasLostItsBriefSaysSoAndOffersAgainOnceItIsTold() {
         Link perfect = new Link(1, 0);
