@@ -20,6 +20,7 @@ class ReturningNodeTest {
     void oneThatIsCutOffDeniesNoBuildingOrToken() {
         addABuildingBehindTheBackOfTheThird();
 
+        assertThat(site.cluster.node(3).mayLackBuildings()).isTrue();
         assertThat(site.put(3, "b2", "first").getUnavailable()).contains("may lack the latest site");
         assertThatThrownBy(() -> site.cluster.node(3).token("a new one")).isInstanceOf(UnavailableException.class);
 
