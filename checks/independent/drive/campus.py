@@ -111,6 +111,11 @@ class Campus:
                 for kind, (wake_s, on_demand, points) in kinds.items():
                     yield f"{zone.name}/{kind}", zone.cell, wake_s, on_demand, points
 
+    def busy_devices(self, building):
+        """Those of its plant, and of its rooms that clients use."""
+        zones = {zone.name for zone in self.busy_rooms + self.plants if zone.building == building}
+        return [name for name, *_ in self._devices() if name.rpartition("/")[0] in zones]
+
     def zones_by_cell(self):
         """For each cell, the devices of each room or plant that can be asked to vote."""
         cells = [{} for _ in self.gateways]

@@ -22,7 +22,8 @@ class Client:
             kept = self._with_living_keys()
             if draw < 0.7 or not kept:
                 stamp = self._record.stamp()
-                self.transact(stamp, *workload.next(stamp))
+                why = f"order {stamp}" if stamp % 2 and cluster.guards_holds else None  # Reasons came with the same version.
+                self.transact(stamp, *workload.next(stamp), why)
             elif draw < 0.8:
                 self.read(workload.bag_to_read(), patience_s=0)
             elif draw < 0.88:
@@ -36,12 +37,13 @@ class Client:
         oldest = time.time() - KEY_LIFE_S
         return self._finished[bisect.bisect(self._finished, oldest, key=lambda request: self._first_sent[request["key"]]) :]
 
-    def transact(self, stamp, shape, lines, deadline_ms, priority):
+    def transact(self, stamp, shape, lines, deadline_ms, priority, why=None):
         request = {
             "key": f"k{stamp}",
             "lines": "\n".join(lines),
             "deadline_ms": deadline_ms,
             "priority": priority,
+            **({"why": why} if why else {}),
         }
         self._first_sent[request["key"]] = time.time()
         self._record.note("request", shape=shape, **request)

@@ -19,7 +19,7 @@ class Stock:
 
     def list_stores(self, client, building, kind):
         sent = time.time()
-        bags = [bag for bag in _get(client, "/v1/bags", building=building)["bags"] if not bag["bag"].endswith("/:alarms")]
+        bags = [bag for bag in must_get(client, "/v1/bags", building=building)["bags"] if not bag["bag"].endswith("/:alarms")]
         if any(bag["size"] != len(bag["entries"]) for bag in bags):
             raise Stuck(f"could not list all of {building}")
         for bag in bags:
@@ -76,7 +76,7 @@ def within_limit(lines_by_device):
 
 def _history(client, building, **query):
     while query.get("before") != 0:
-        page = _get(client, "/v1/history", building=building, limit=1000, **query)
+        page = must_get(client, "/v1/history", building=building, limit=1000, **query)
         query["before"] = page["before"]
         yield page
 
@@ -84,7 +84,7 @@ def _history(client, building, **query):
 def _devices(client, building):
     after, misses = {}, 0
     while misses < 20:
-        page = _get(client, "/v1/devices", building=building, limit=1000, **after)
+        page = must_get(client, "/v1/devices", building=building, limit=1000, **after)
         misses += bool(page["missing"])
         if not page["missing"]:
             yield from page["rows"]
@@ -94,7 +94,7 @@ def _devices(client, building):
     raise Stuck(f"the devices of {building} stayed missing from their list")
 
 
-def _get(client, path, **query):
+def must_get(client, path, **query):
     code, body = client.get(f"{path}?{urlencode(query)}")
     if code != 200:
         raise Stuck(f"GET {path} {query} got {code} {body}")

@@ -10,6 +10,7 @@ from drills import player
 from drills.annex import Annex
 from drills.desk import Desk
 
+from . import archives
 from .backlog import Backlog
 from .backup import saved_items
 from .campus import Campus
@@ -77,6 +78,7 @@ class Trial:
         still_old = self._upgrade(upkeep) if self._options.upgrade_from else []
         load_began = time.time()
         load.append(self._spawn(hold_long, self._campus.plants, self._client("long holds"), self._record))
+        load.append(self._spawn(archives.spot_check, self._client("auditor"), self._random("audit"), self._record, self._stop_load))
         self._faults.copy_disks()
         lanes = [
             self._spawn(self._deal, deck, gap_s, self._random(f"lane {n}"), self._options.every_fault)
@@ -219,6 +221,11 @@ class Trial:
         self._settle()
         self._say("reading history and health")
         self._finish(None, [self._spawn(stock.read_past, self._client(name), name) for name in buildings])
+        self._say("reading the audit and trends")
+        self._survive(archives.read_audit, self._client("audit"), self._record)
+        self._finish(None, [
+            self._spawn(archives.read_trends, self._client(name), self._campus.busy_devices(name), self._record) for name in buildings
+        ])
         self._record.note("versions", versions=upkeep.versions())
         self._cluster.wait_for("the alarms", self._note_alarms, 30)
         for backup in upkeep.backups:
@@ -229,6 +236,7 @@ class Trial:
         self._say("restoring the last backup")
         self._restore(upkeep)
         self._finish(None, [self._spawn(stock.list_stores, self._client(name), name, "restored") for name in buildings])
+        self._survive(archives.read_audit, self._client("audit"), self._record)
         self._record.note("stock taken")
 
     def _restore(self, upkeep):

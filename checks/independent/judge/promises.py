@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    alarms, backups, batteries, bounds, cases, devices, holds, interlocks, keys, missed, order, progress, reports, rules, sent,
-    service, stages, stale, together, tuples, upkeep,
+    alarms, audit, backups, batteries, bounds, cases, devices, holds, interlocks, keys, missed, order, progress, reports, rules,
+    sent, service, stages, stale, together, trends, tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -23,6 +23,7 @@ PROMISES = (
     reports.true_health, upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out,
     backups.whole_backup, backups.exact_restore, service.version_waits_for_all, service.rejoins_in_time,
     service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
+    audit.audit_lasts, audit.true_audit, trends.true_trends, trends.trends_are_whole,
 )
 # Work that was in flight when a run was cut short would break these, so such a run does not judge them.
 NEED_AN_END = {
