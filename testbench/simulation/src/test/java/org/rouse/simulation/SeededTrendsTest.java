@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
@@ -81,6 +82,20 @@ class SeededTrendsTest {
                         .isNull();
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"put, 5", "hold, 5", "put, 3000"})
+    void aPowerCutHidesNoCommandFromBeforeIt(String verb, int offS, @TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        long sinceUs = shop.clock.wallUs();
+        List.of(1, 2, 3).forEach(speed -> shop.commit(verb + " b1/fan (\"speed\", " + speed + ")"));
+        shop.apply(shop.edited("> 1000", "> 1100"));
+        during(shop, Target.DEVICE, "b1/fan", Action.KILL, () -> shop.pass(offS));
+
+        assertThat(rows(shop, "b1/fan.speed", sinceUs))
+                .extracting(row -> row.hasValue() ? Protos.value(row.getValue()).toString() : "gap")
+                .containsExactly("0", "1", "2", "3", "gap", "3");
     }
 
     @Test

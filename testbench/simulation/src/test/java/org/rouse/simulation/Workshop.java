@@ -417,7 +417,7 @@ final class Workshop {
         return await(campus.request(building, request.build()));
     }
 
-    private CompletableFuture<ShardReply> send(String lines, Urgency urgency) {
+    CompletableFuture<ShardReply> send(String lines, Urgency urgency) {
         Submit.Builder submit = Submit.newBuilder()
                 .setKey("key-" + ++keys)
                 .setLines(lines)

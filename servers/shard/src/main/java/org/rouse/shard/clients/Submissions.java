@@ -161,6 +161,7 @@ public final class Submissions {
         } else {
             running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
             Culprit.Client client = new Culprit.Client(Decided.newBuilder()
+                    .setUrgency(submit.getUrgency())
                     .setLinesHash(linesHash)
                     .setDecision(Decision.newBuilder()
                             .setKey(key)

@@ -2,6 +2,7 @@ package org.rouse.shard.firing;
 
 import java.util.List;
 import java.util.Objects;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
@@ -69,7 +70,7 @@ public final class FailureLog {
                             .orElse("")
                     : unheard.get(0);
             Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
-            record(
+            record(rule,
                     tenure.clusterVersion() >= 4
                             ? decision.setMayHaveMissed(true).addAllUnheard(unheard)
                             : decision);
@@ -81,7 +82,7 @@ public final class FailureLog {
 
     /** An attempt that ends as it begins. */
     public void abort(Rule rule, Reason reason, String bag, String detail) {
-        record(aborted(rule, reason, bag, detail));
+        record(rule, aborted(rule, reason, bag, detail));
     }
 
     /** It stays until somebody acknowledges it. */
@@ -108,8 +109,8 @@ public final class FailureLog {
                 .setDetail(detail);
     }
 
-    private void record(Decision.Builder decision) {
-        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision)));
+    private void record(Rule rule, Decision.Builder decision) {
+        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision).setUrgency(Protos.urgency(rule.priority()))));
     }
 
     static String subject(Rule rule) {

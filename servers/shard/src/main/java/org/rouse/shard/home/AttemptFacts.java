@@ -47,6 +47,9 @@ final class AttemptFacts {
             Begun.Builder begun = Begun.newBuilder()
                     .setAttempt(attempt())
                     .setLinesHash(work.cause().getLinesHash());
+            if (tenure.clusterVersion() >= 4) {
+                begun.setUrgency(work.urgency());
+            }
             tenure.log().record(Fact.newBuilder().setBegun(begun));
             tenure.log().afterCommit(() -> {
                 inTheLog = true;

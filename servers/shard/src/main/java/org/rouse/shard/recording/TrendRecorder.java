@@ -30,6 +30,7 @@ import org.rouse.shard.recording.TrendSample.Role;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Hashes;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.Notes;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
 
@@ -51,6 +52,7 @@ final class TrendRecorder {
     /** What the fact that is being applied is about to wipe from the state. */
     private long heardUs;
 
+    private long commandedTick;
     private List<Op> resolvedOps = List.of();
     private Map<String, Optional<ValueData>> formerValues = Map.of();
 
@@ -101,6 +103,7 @@ final class TrendRecorder {
                     boolean wentOnObserving =
                             sample.getNumber() == 1 && !state.device(device).joinedBlind();
                     heardUs = wentOnObserving ? 0 : heardUs(state, device);
+                    commandedTick = commandedTick(state, device);
                 }
             }
             case RESOLVED -> {
@@ -194,7 +197,9 @@ final class TrendRecorder {
         device.sampledTick = tick;
         if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
             if (heardUs != 0) {
-                unseen(name, Math.max(tick(heardUs), earlierTick) + 1, tick);
+                // A commit may come after the boot, on a vote from before it. The power cut still shows.
+                long lastTick = Math.max(tick(heardUs), Math.min(commandedTick, tick - 2));
+                unseen(name, Math.max(lastTick, earlierTick) + 1, tick);
             }
             see(name, Sight.READINGS, tick);
             see(name, Sight.of(state, name) == Sight.ALL ? Sight.ALL : Sight.READINGS, nowTick);
@@ -238,7 +243,7 @@ final class TrendRecorder {
         Fitness health = HealthFacts.shown(state, device);
         add(Role.HEALTH.series(device, PointValues.HEALTH), nowTick, Kind.VALUE, tuple.getFields(1));
         if ((health == Fitness.SILENT || health == Fitness.UNREACHABLE) && heardUs(state, device) != 0) {
-            unseen(device, tick(heardUs(state, device)) + 1, nowTick);
+            unseen(device, Math.max(tick(heardUs(state, device)), commandedTick(state, device)) + 1, nowTick);
         }
         see(device, Sight.of(state, device), nowTick);
     }
@@ -350,6 +355,17 @@ final class TrendRecorder {
 
     private long tick(long atSteadyUs) {
         return (wallUs - (steadyUs - atSteadyUs)) / TICK_US;
+    }
+
+    /**
+     * Of the last commit that changed the device and so had its vote, or zero. Other word of an actuator may be minutes old. The commit's row has its
+     * entry's time, which may fall in the next tick.
+     */
+    private long commandedTick(ShardState state, String device) {
+        Notes.Change change = state.notes().lastChange(device);
+        return change == null || change.txn() == null
+                ? 0
+                : tick(change.steadyUs()) + 1;
     }
 
     private static long heardUs(ShardState state, String device) {

@@ -51,6 +51,7 @@ final class TransactionFacts {
                     Decided.newBuilder()
                             .setDecision(decision)
                             .setLinesHash(begun.getLinesHash())
+                            .setUrgency(begun.getUrgency())
                             .build(),
                     listener);
         }
