@@ -47,10 +47,17 @@ class AuditedFailuresTest {
     }
 
     private List<String> audited() {
-        return shop.ask("b1", ShardRequest.newBuilder().setAudit(AuditQuery.newBuilder().setLimit(100)))
-                .getAudit().getRecordsList().stream()
+        return shop
+                .ask(
+                        "b1",
+                        ShardRequest.newBuilder()
+                                .setAudit(AuditQuery.newBuilder().setLimit(100)))
+                .getAudit()
+                .getRecordsList()
+                .stream()
                 .filter(AuditRecord::hasDecision)
-                .map(record -> record.getUrgency() + " " + record.getDecision().getOutcome() + " " + record.getDecision().getReason())
+                .map(record -> record.getUrgency() + " " + record.getDecision().getOutcome() + " "
+                        + record.getDecision().getReason())
                 .toList();
     }
 }

@@ -70,7 +70,8 @@ public final class FailureLog {
                             .orElse("")
                     : unheard.get(0);
             Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
-            record(rule,
+            record(
+                    rule,
                     tenure.clusterVersion() >= 4
                             ? decision.setMayHaveMissed(true).addAllUnheard(unheard)
                             : decision);
@@ -110,7 +111,11 @@ public final class FailureLog {
     }
 
     private void record(Rule rule, Decision.Builder decision) {
-        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision).setUrgency(Protos.urgency(rule.priority()))));
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setDecided(Decided.newBuilder()
+                                .setDecision(decision)
+                                .setUrgency(Protos.urgency(rule.priority()))));
     }
 
     static String subject(Rule rule) {

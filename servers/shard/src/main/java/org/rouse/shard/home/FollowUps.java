@@ -233,6 +233,8 @@ public final class FollowUps {
                 .setReason(Reason.SUPERSEDED)
                 .setBag(part.getBag())
                 .setDetail(part.getSuperseded());
-        tenure.log().record(Fact.newBuilder().setDecided(Decided.newBuilder().setDecision(decision).setUrgency(part.getUrgency())));
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setDecided(Decided.newBuilder().setDecision(decision).setUrgency(part.getUrgency())));
     }
 }

@@ -363,9 +363,7 @@ final class TrendRecorder {
      */
     private long commandedTick(ShardState state, String device) {
         Notes.Change change = state.notes().lastChange(device);
-        return change == null || change.txn() == null
-                ? 0
-                : tick(change.steadyUs()) + 1;
+        return change == null || change.txn() == null ? 0 : tick(change.steadyUs()) + 1;
     }
 
     private static long heardUs(ShardState state, String device) {
