@@ -96,6 +96,7 @@ class SeededTrendsTest {
         assertThat(rows(shop, "b1/fan.speed", sinceUs))
                 .extracting(row -> row.hasValue() ? Protos.value(row.getValue()).toString() : "gap")
                 .containsExactly("0", "1", "2", "3", "gap", "3");
+        assertThat(rows(shop, "b1/fan.speed", sinceUs)).last().matches(TrendRow::getCarried);
     }
 
     @Test

@@ -88,11 +88,12 @@ final class Playback {
             case VALUE -> {
                 // A reading that a device kept through an outage shows that it was observing.
                 boolean isReading = role == TrendSample.Role.SENSOR && given != null;
+                boolean isCarried = !isReading && Objects.equals(given, value);
                 forecasts.clear();
                 value = given;
                 isKnown = true;
                 isSeen |= isReading;
-                show(sample.tick(), false, isReading);
+                show(sample.tick(), isCarried, isReading);
             }
             case REMINDER -> {
                 if (given == null || !isKnown) {
