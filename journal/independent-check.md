@@ -184,6 +184,28 @@ Two more never began, for a mistyped drill and a missing build.
 
 `no-silent-miss` and `missed-is-true` now accept a summary, but only under the building's alarm, for a rule whose readings may be skipped, and for matches of the 25 s before it.
 
+### The audit and trends
+
+Every other request now has a reason, chosen by its stamp so that no seed draws anything else. Only a leader's copy of the audit can be read, so one key is looked up twice a second throughout.
+The whole audit is read after the last power cut, and again after the restore. The trends of the busy rooms and plants are read once. That adds about a second.
+
+One run a row, on 4 shared cores, at load averages of 105 to 145. "Wipes" is small, with `--seed 73102 --seconds 30 --every-fault --blackouts --clients 8 --lasting`.
+
+| product | options | result |
+|---|---|---|
+| d80d8665 | As in `.ci/run`, `--seed 73101` | 46 passed, 3 failed: [`audit-lasts`](bug-audit-lacks-failures.md), [`trends-are-whole`](bug-power-cut-hides-commands.md), `true-trends` |
+| d80d8665 | Wipes | 46 passed, and the same 3 failed |
+| 774c4e4d with both mended | As in `.ci/run`, `--seed 73101` | 49 passed |
+| The same | Small, `--seed 73103 --seconds 25 --clients 6 --lasting cut --upgrade-from` 0.3.0 `--mixed` | 49 passed |
+| f6d5b742 with both mended | Wipes | 48 passed, 1 failed: `true-trends` |
+| The same | As in `.ci/run` | Stopped within seconds, to mend that |
+| 66585ec6 with all three mended | As in `.ci/run` | 48 passed, 1 failed: `rejoins-in-time` |
+| The same | Wipes | 48 passed, 1 failed: `rejoins-in-time` |
+
+- In the first two runs `true-trends` was wrong. It wanted the least and greatest of skipped readings in order of time, which the manual does not promise. Both must still be real readings.
+- Its third failure was true. An output that had not changed lacked its mark `carried` after a gap, so it looked commanded twice. That had come with 48b967b1.
+- In the two runs that failed `rejoins-in-time`, a member had not rejoined after 5.8, 6.1 and 7.9 s. They ran at once, beside a compiler and the shard's tests. Want of processor time is the likely cause; it was not traced, and they stay failed.
+
 ## The runs for 0.3.0
 
 Every run that was made to check the promises, in order, on a busy machine. CI stands for `--seconds 25 --cells 4 --firings 6 --clients 12`. Some of the commits have since been rebased.
