@@ -182,7 +182,7 @@ class WithoutAClusterTest(unittest.TestCase):
         for page in PAGES:
             lines = [line for text in blocks(page) for line in text.replace("\\\n", " ").splitlines()]
             for line in lines + re.findall(r"`([^`\n]+)`", page.read_text()):
-                for command, rest in re.findall(r"(?:^|[(/]|&& )rouse ((?:token |member )?[a-z][a-z-]*)\b([^&|#]*)", line):
+                for command, rest in re.findall(r"(?:^|[(/]|&& )rouse ((?:token |member )?[a-z][a-z-]*)\b((?:(?!\) \./rouse )[^&|#])*)", line):
                     with self.subTest(page=page.name, line=line):
                         self.assertIn("rouse " + command, usage(*shlex.split(command)))
                         for option in re.findall(r" (--[a-z-]+)", rest):

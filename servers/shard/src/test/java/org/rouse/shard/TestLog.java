@@ -65,9 +65,12 @@ final class TestLog {
             }
         });
         if (hasFollowed) {
+            int told = campus.decisions.size();
             for (int index = 0; index < committed.size(); index++) {
                 next.apply(index + 1L, term - 1, committed.get(index));
             }
+            // Each replica tells its host of each decision, and these share one host.
+            campus.decisions.subList(told, campus.decisions.size()).clear();
         } else if (former != null) {
             next.restore(former.snapshot().get());
         }
