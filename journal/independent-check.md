@@ -201,6 +201,7 @@ One run a row, on 4 shared cores, at load averages of 105 to 145. "Wipes" is sma
 | The same | As in `.ci/run` | Stopped within seconds, to mend that |
 | 66585ec6 with all three mended | As in `.ci/run` | 48 passed, 1 failed: `rejoins-in-time` |
 | The same | Wipes | 48 passed, 1 failed: `rejoins-in-time` |
+| a09b9e7c | As in `.ci/run`, with no second cluster, to tell a starved host from a fault | 49 passed |
 
 - In the first two runs `true-trends` was wrong. It wanted the least and greatest of skipped readings in order of time, which the manual does not promise. Both must still be real readings.
 - Its third failure was true. An output that had not changed lacked its mark `carried` after a gap, so it looked commanded twice. That had come with 48b967b1.
