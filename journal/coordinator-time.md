@@ -77,3 +77,14 @@ Each is one run with the 8 ms beat, on the idle machine.
 - That allocation is the cost. A young generation that fits the cache gained nothing.
 
 What could halve it is a state that lies flat: a device's or a rule's fields side by side, found by number, and not in some twenty small objects and maps by name.
+
+## Before this work
+
+Three alternate runs of `benchmarks/scenario campus-peak --seconds 12 --seed 7102`, with the shared reactor and resting buildings.
+
+| build | three coordinators, cores | all gateways, cores | p50, ms | p99, ms | µC a firing |
+|---|---|---|---|---|---|
+| 0.3.0 | 6.42, 6.23, 5.70 | 4.70, 4.58, 4.34 | 72, 72, 71 | 256, 253, 255 | 1,069, 1,063, 1,054 |
+| `6f41b36b` | 3.78, 3.77, 3.81 | 4.00, 3.98, 4.13 | 77, 77, 77 | 259, 259, 262 | 1,129, 1,130, 1,135 |
+
+A firing costs the coordinators 1.9 ms, 5.7 wake-ups and 263 kB of allocation.

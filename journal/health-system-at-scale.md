@@ -30,7 +30,7 @@ no code for each field. Every node still gets every change, since any node route
 
 **Run 2: cold coordinators.** Eight shared each hospital machine, and the load went from nothing to the peak at once. The compiler had 40% of the one that was profiled. Nodes declared themselves starved 247 times,
 and leaders changed 1,191 times. The clinics, whose coordinators had a machine each, served all but 3 of 323,601, with a p99 of 397 ms. Three hospitals' slices failed checks: `no-match-forgotten` 22 times,
-`honest-doubt` 12, `no-bag-blocked` 8 and `no-silent-miss` 2. One thread plays a process's devices, and at 130 cells it was 80% busy, so the hardware's lag was 15 ms.
+`honest-doubt` 12, `no-bag-blocked` 8 and `no-silent-miss` 2. They led to mends of late dates, of brief terms that passed for outages, and of old firings that starved. One thread plays a process's devices, and at 130 cells it was 80% busy, so the hardware's lag was 15 ms.
 
 **Run 3: the faults.** At 64 s two hospitals lost their lines, and 43 coordinators their power: a data centre, and one at each hospital. All was back at 86 s.
 
@@ -39,4 +39,6 @@ and leaders changed 1,191 times. The clinics, whose coordinators had a machine e
   behind, though the median machine was 56% busy, and hardly any leader changed. It was not traced. My guesses are code that the heirs had never run, or credits that stay narrow after a brief lag.
 - The clinics dipped twice before any fault, when about 89 buildings changed leader at once, which is one node's share. Not traced.
 - The simulated hardware lagged by 10.6 ms at p99, and a hospital's median was 104 ms against 74 on one machine. These machines add to every wait, so they may be unable to show a p99 of 250 ms. A clinic's firing also crosses its 40 ms line twice or more.
+- Nearly every slice failed `no-silent-miss`, 4,108 times in all, and no other check. In the one slice that I kept, all 17 were the check's error: it dated matches by a machine's corrected clock, and commits by the scenario's.
+  That slice passes now. The other reports look alike, but their records are gone, so the run has to be repeated.
 - No `smoke` alarm fell into the measured 40 s, so `safety` has no figure. The largest hospital's slice had not been verified after 170 s, and is left out.
