@@ -1,10 +1,11 @@
 package org.rouse.replication;
 
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
- * Lets a node's members replay their logs one at a time, and those that are to lead first. With all at once, the groups that somebody waits
- * for would be ready only with the last. Any thread may call it.
+ * Lets a node's members that are to lead replay their logs first, and then the rest together. With all at once, the groups that somebody waits
+ * for would be ready only with the last. One at a time, the node took over 10 s to rejoin. Any thread may call it.
  */
 final class ReplayTurns {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
@@ -21,10 +22,11 @@ final class ReplayTurns {
     }
 
     synchronized void end() {
-        if (taken == 1 && !waiting.isEmpty()) {
-            waiting.remove().run();
-        } else {
-            taken--;
+        if (--taken == 0) {
+            taken = waiting.size();
+            List<Runnable> rest = List.copyOf(waiting);
+            waiting.clear();
+            rest.forEach(Runnable::run);
         }
     }
 }

@@ -17,7 +17,7 @@ class ReplayingMachineTest {
     private final List<String> calls = new ArrayList<>();
 
     @Test
-    void machinesThatAreNeededReplayAtOnceAndTheOthersInTurn() {
+    void machinesThatAreNeededReplayAtOnceAndTheOthersAfterThem() {
         started("a", false);
         ReplayingMachine second = started("b", false);
         started("c", false);
