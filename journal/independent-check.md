@@ -474,3 +474,10 @@ have five coordinators and the peak's rate in each cell.
 | Before an upgrade, a client's unused reading is not judged. | It was not wrong. 0.1.0 has that fault, so every run from it would fail. | A reading that was never published, all other readings on 0.1.0, and these from the upgrade on. The report counts those that it passes over. |
 | On `far` links, `keeps-serving` left out rules with `then`. It no longer does. | Its first run served 211 of 256 presses in time, and all the late ones were of rules with three stages. A firing waits for the stages of the one before, as the docs say. At a round trip of 100 ms that took about 2 s, and their events came every 2.5 s. | Everything. At the usual 12 cells the check passes. With the same rate on 4 cells it fails, with those rules or without: 240 of 396 presses were in time. |
 | A listing is compared only with the commits before it, and a run that ends early leaves some promises not judged. | See [the bug](bug-independent-check-misjudges.md). | The run, in both cases. |
+
+## At the peak, with the audit and trends
+
+| commit | run | result |
+|---|---|---|
+| 25e43f76 | `--peak --blackouts --seed 73001`, on 32 idle cores | 48 passed, and `rejoins-in-time` failed: 10.2 and 11.6 s after a power cut of all. Each node replayed its followers one at a time. |
+| with the followers replayed together | the same, beside two small clusters | 49 passed |

@@ -59,3 +59,10 @@ meanwhile. So a search that finds nothing is followed by one of the answers that
 
 The last run passed the old limit, with 1,990,552 keys and 368 MB on a member's disk. No thread of a reactor was over 37% busy near its end, so the clients probably waited for syncs; that was not measured.
 The release's own runs differ too much to say whether the speed has changed. **15,000 a second for 15 minutes has not been shown**, nor twice etcd's rate, nor a member catching up with gigabytes on real processes.
+
+## Large answers filled the followers' heaps
+
+With only the disk's limit, 5,000 answers of 200 KB were all taken. On two cores, two of three coordinators with 2 GiB of heap then stopped for want of memory; on 6 and 16 cores they did not.
+The old limit had also bounded how much a client could log in 11 minutes. By reading, a member's history blocks and key pages wait for its background threads, and only the leader's backlog refuses new keys.
+Now the bytes of answers beyond 256 each count against the heap's share, which gives large answers the limit that they had. The backlog itself still has no bound in bytes, and millions of small answers leave
+room for more large ones.

@@ -144,7 +144,7 @@ class RecordsTest(unittest.TestCase):
             ("admin", "apply"), ("admin", "create-token"), ("nurse", "call"), ("nurse", "acknowledge"),
             *(("admin", f"k{number}") for number in range(130))])
 
-    def test_readers_that_never_read_stop_nothing_and_nor_do_answers_of_half_the_heap(self):
+    def test_readers_that_never_read_stop_nothing_and_safety_has_room_when_keys_have_none(self):
         viewer = json.loads(self.rouse("token", "create", "wall", "--role", "viewer", "--json"))["secret"]
         for number in range(75):
             self.commit(f"fill{number}", f'put b1/large ("{text()}")\n' * 50)
@@ -152,13 +152,10 @@ class RecordsTest(unittest.TestCase):
         self.idle_readers(200, "/v1/bags/b1/large?limit=10000", viewer)
 
         # Counted and not timed, since a slow machine takes minutes over it. So many answers are half of the heap.
-        lines = large_lines()
-        self.commit("first", lines)
-        first = self.ask("/v1/transactions?key=first", lines)[1]["txn"]
-        for number in range(5000):
-            self.commit(f"large{number}", large_lines())
+        answers = (self.ask(f"/v1/transactions?key=large{number}", large_lines())[1] for number in range(5000))
+        self.assertTrue(any("too busy" in answer.get("message", "") for answer in answers))
 
-        self.assertEqual(until("the first answer", lambda: self.ask("/v1/transactions?key=first", lines)[1].get("txn")), first)
+        self.assertEqual(self.ask("/v1/transactions?key=late", "put b1/notes (1)")[0], 503)
         self.assertEqual(self.ask("/v1/transactions?key=fire&priority=safety", "put b1/notes (1)")[1]["outcome"], "committed")
         large = until("a whole read", lambda: self.ask("/v1/bags/b1/large?limit=10000")[1].get("entries"))
         self.assertEqual(len(large), 3750)

@@ -38,8 +38,10 @@ final class KeyRoom {
 
     boolean admits(Urgency urgency) {
         Allowance answers = tenure.heap().answers();
+        // Large answers come faster than a busy follower writes them out, so they count as if they stayed in the heap.
+        long heapBytes = Math.max(keys.heapBytes(), keys.outsizeBytes());
         if (keys.bytes() < mostBytes()
-                && answers.permits(tenure.building(), keys.heapBytes())
+                && answers.permits(tenure.building(), heapBytes)
                 && tenure.log().hasRoom()) {
             return true;
         }

@@ -29,6 +29,7 @@ public final class KeyBook {
     public static final int ON_DISK_SINCE_VERSION = 4;
 
     private static final long PAGE_US = 60_000_000;
+    private static final long USUAL_ANSWER_BYTES = 256;
 
     private final int pageBytes;
     private final KeyIndex index = new KeyIndex();
@@ -85,6 +86,11 @@ public final class KeyBook {
     /** In the heap and on disk. */
     public synchronized long bytes() {
         return sealedBytes + draft.sizeBytes();
+    }
+
+    /** What the answers take beyond a usual size for each. */
+    public synchronized long outsizeBytes() {
+        return bytes() - index.size() * USUAL_ANSWER_BYTES;
     }
 
     public synchronized long heapBytes() {
