@@ -66,3 +66,6 @@ With only the disk's limit, 5,000 answers of 200 KB were all taken. On two cores
 The old limit had also bounded how much a client could log in 11 minutes. By reading, a member's history blocks and key pages wait for its background threads, and only the leader's backlog refuses new keys.
 Now the bytes of answers beyond 256 each count against the heap's share, which gives large answers the limit that they had. The backlog itself still has no bound in bytes, and millions of small answers leave
 room for more large ones.
+
+**That guess was wrong, or not the whole cause.** With the limit back, two coordinators still ran out of memory, each after it came to lead, with 125 MB on disk. The test also has 256 watchers that never read.
+By reading, each one's gap was filled from the history at once, with its own decoded copy of up to 512 large decisions. Gaps are now filled one at a time.

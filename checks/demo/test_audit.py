@@ -3,6 +3,8 @@
 import csv
 import io
 import json
+import re
+import functools
 import threading
 from datetime import datetime, timezone
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -81,11 +83,16 @@ class LimitAlarmTest(test_edits.SmallSite):
         (self.folder / "headers").write_text("Authorization: Bearer sesame\r\n")
         self.start("webhook", self.launcher, "alarms", "--route", "on-call", "--webhook", f"http://127.0.0.1:{pager.server_port}/", "--webhook-headers", "headers")
 
+        @functools.cache
+        def alarm():
+            """A slow start raises others first."""
+            return next(re.search(r"h:\d+", line)[0] for line in self.run_rouse("alarms").stdout.splitlines() if "smoky" in line)
+
         steps = [("opened", lambda: type_in(self.devices, "h/smoke alarm true")),
-                 ("shelved", lambda: self.rouse("alarms", "--shelve", "h:1", "--for", "8h", "--why", "a drill")),
-                 ("opened", lambda: self.rouse("alarms", "--unshelve", "h:1")),
+                 ("shelved", lambda: self.rouse("alarms", "--shelve", alarm(), "--for", "8h", "--why", "a drill")),
+                 ("opened", lambda: self.rouse("alarms", "--unshelve", alarm())),
                  ("returned", lambda: type_in(self.devices, "h/smoke alarm false")),
-                 ("cleared", lambda: self.rouse("alarms", "--acknowledge", "h:1"))]
+                 ("cleared", lambda: self.rouse("alarms", "--acknowledge", alarm()))]
         for count, (change, step) in enumerate(steps):
             step()
             until(change, lambda: len(pager.heard) > count)

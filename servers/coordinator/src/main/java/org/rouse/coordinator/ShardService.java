@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -34,6 +35,11 @@ final class ShardService implements ReplicatedService {
     private static final long POLL_US = 10_000;
     private static final int MOST_POLLS = 1000;
     private static final int MOST_FILLED = 512;
+    private static final int MOST_WAITING_FILLS = 4_096;
+
+    /** The gaps in watchers' pages, of which the first is being filled. Each decodes its own copy of the history, so together they could fill the heap. */
+    private final ArrayDeque<Runnable> fills = new ArrayDeque<>();
+
     private static final long RETENTION_SETTLES_US = 10_000_000;
 
     private final Shard shard;
@@ -120,11 +126,15 @@ final class ShardService implements ReplicatedService {
         Decisions page = answer.getDecisions();
         long after = Math.max(watch.getCursor(), history.cursor() - RecentDecisions.KEPT);
         long last = Math.min(watch.getCursor() + page.getMissed(), after + MOST_FILLED);
-        if (last <= after || page.getEpoch() != watch.getEpoch()) {
+        if (last <= after || page.getEpoch() != watch.getEpoch() || fills.size() >= MOST_WAITING_FILLS) {
             reply.accept(answer);
             return;
         }
-        history.between(after, last + 1, found -> {
+        fills.add(() -> history.between(after, last + 1, found -> {
+            fills.remove();
+            if (!fills.isEmpty()) {
+                loop.execute(fills.element());
+            }
             Decisions all = Decisions.newBuilder()
                     .addAllDecisions(found)
                     .setMissed(after - watch.getCursor())
@@ -136,7 +146,10 @@ final class ShardService implements ReplicatedService {
                     found.isEmpty()
                             ? answer
                             : answer.toBuilder().setDecisions(filled).build());
-        });
+        }));
+        if (fills.size() == 1) {
+            fills.element().run();
+        }
     }
 
     /** A little more is asked for than is needed now, since the next answer may differ. */
