@@ -41,7 +41,7 @@ A reading is sent again half way through its time-out. A write never is, because
 
 ## Figures
 
-They are in `docs/bacnet.md`. The start is bound by the 360 samples a second that a gateway may send: 10,000 points need 28 s.
+They are in `docs/guide/bacnet.md`. The start is bound by the 360 samples a second that a gateway may send: 10,000 points need 28 s.
 
 ## Against other stacks
 

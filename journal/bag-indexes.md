@@ -24,7 +24,7 @@ of about 10 on 32 cores, so small differences are noise.
 | sort then join; a `double` and the arrivals kept in the node | 6.3 to 8.1 µs | 0.5 to 0.9 s | 0.4 to 1.2 s |
 
 The second row made equality indexes slower to build, so they went back to inserting. Current figures are in
-`docs/rules.md`.
+`docs/reference/rules.md`.
 
 **Wrong guess.** I took the lookup for the risk. It was the build: five seconds on a shard's thread is many election
 timeouts. Sorting first left up to a second, which is still longer than one timeout.

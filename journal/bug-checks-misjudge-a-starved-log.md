@@ -5,7 +5,7 @@ In all five the product had kept its promise, and the check was wrong.
 
 ## `fresh-votes`
 
-[The promise](../docs/promises.md#valid-at-the-device) is 2 s at the proposal, and a report if the log then stalls. Times are in seconds of the run.
+[The promise](../docs/reference/promises.md#valid-at-the-device) is 2 s at the proposal, and a report if the log then stalls. Times are in seconds of the run.
 
 | commit | sensor locked | proposed | room changed | committed | reported age |
 |---|---|---|---|---|---|
@@ -32,4 +32,4 @@ The matches were those of `settle`, and both had an attempt, begun at 41.25 and 
 - The time of a proposal is the commit's less the reported wait, so it is the cluster's own word. A slow commit with no report is still dated at its decision, and could raise the same false alarm. Recording `proposed_us` would end that.
 - `fresh-votes` counts only a contradiction that lasts up to the commit, so it judged 2 of those 14.
 - The same record fails `honest-doubt` 40 times. The 20 that the report lists are doubts of two leaders of term 6, just after they took over. That check too wants a fault on record. It is unchanged.
-- The runs in [the table](../docs/benchmarks.md#overload) kept no records, nor did a starved `power-cut` that failed `fresh-votes`. That they had these causes is not shown. Four more runs, of 40 to 60 cells with credits, passed the old checks, though three of them collapsed.
+- The runs in [the table](../docs/reference/benchmarks.md#overload) kept no records, nor did a starved `power-cut` that failed `fresh-votes`. That they had these causes is not shown. Four more runs, of 40 to 60 cells with credits, passed the old checks, though three of them collapsed.

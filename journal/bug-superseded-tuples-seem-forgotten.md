@@ -9,7 +9,7 @@ The seed later passed, though nothing had been mended.
 | 13.1 s | Another rule takes a token and puts one back. That is a newer tuple, and so a new match. |
 | 13.9 s | The rule commits with the new token. The reading goes on matching, so the other two stay passed over. |
 
-**The check was wrong.** The product did what [plant safety](../docs/plant-safety.md) promises, for [these reasons](bug-waiting-rule-undoes-safety.md). The check kept one flag for a superseded rule,
+**The check was wrong.** The product did what [plant safety](../docs/guide/plant-safety.md) promises, for [these reasons](bug-waiting-rule-undoes-safety.md). The check kept one flag for a superseded rule,
 and cleared it at the next commit or end of a match. So it demanded firings for superseded tuples, which would undo the `safety` command. And while the flag stood it demanded none for newer tuples.
 
 **Wrong guesses.** Resting shards, the breaker, and asking before a match commits again were as new, and had no part in it.

@@ -215,7 +215,7 @@ demo checks or the planted bugs. No test was deleted or switched off. It ran the
 
 | change | verdict |
 |---|---|
-| `priority-array` puts off the shard's end of a long hold by its time without a majority (f5925f64) | The promise changed, and [the docs say so](../docs/plant-safety.md). Without a wall clock a shard cannot count its own outage, and a wall clock ended holds early. Ending early still fails, and so does outlasting the device's own count, so it matters only if the device was off too. It has no history of its own; `HoldTest` has the case. |
+| `priority-array` puts off the shard's end of a long hold by its time without a majority (f5925f64) | The promise changed, and [the docs say so](../docs/guide/plant-safety.md). Without a wall clock a shard cannot count its own outage, and a wall clock ended holds early. Ending early still fails, and so does outlasting the device's own count, so it matters only if the device was off too. It has no history of its own; `HoldTest` has the case. |
 | `alarms-kept` and `no-silent-miss` count acknowledged alarms | The old checks were wrong once a person acknowledged one. The sum must still be exact. They take the shard's word that a person did. |
 | A building whose cells all share one gateway's secrets halts those cells, not itself (`WitnessesTest`) | The design changed, since a thief could mislead its backup. The old case now has two unpaired gateways, and the same assertions. |
 | `TurnstileTest` waits 14 s for a slowed report, where it waited 10 s | The test is newer than e6c8f5bd, and followed the design. It now also demands the offer within 1.6 s. No promise bounds the wait of an overloaded leader's reports. |

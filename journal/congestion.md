@@ -33,7 +33,7 @@ So a starved leader was sent more than a calm one, and `safety` waited in the sa
 
 ## Every small run
 
-Single runs of `benchmarks/overload`, on five cores of a busy machine whose speed varied about twofold. Each row adds to the one above it. [The full-size runs](../docs/benchmarks.md#overload) are worse for coordinators.
+Single runs of `benchmarks/overload`, on five cores of a busy machine whose speed varied about twofold. Each row adds to the one above it. [The full-size runs](../docs/reference/benchmarks.md#overload) are worse for coordinators.
 
 | | commits a second | `safety` p99 |
 |---|---|---|

@@ -29,5 +29,5 @@ Commit `f950e13`, whose protocol is that of 0.1.0, not retuned. `campus-peak --c
 No safety promise broke. With hidden pairs the time bounds did.
 
 **What I got wrong.** An earlier sketch of such a channel had given a p99 of 668 ms and 2,200 µC, so I first took these figures for a bug in the channel.
-The [comparison with ns-3](../docs/hardware.md#against-ns-3) says otherwise: on plain traffic the delays agree, and at light loads ours loses up to twice as many frames,
+The [comparison with ns-3](../docs/how-it-works/hardware.md#against-ns-3) says otherwise: on plain traffic the delays agree, and at light loads ours loses up to twice as many frames,
 as a channel without capture should. Four devices three hops out that answer together lose 60% of their frames here, and 45% in ns-3. Why the sketch was milder is not known.

@@ -15,7 +15,7 @@ Credits alone were no cure. [The entry on congestion](congestion.md) says why, a
 
 ## Every run
 
-Commits as a share of the load. The real runs are those of [the table](../docs/benchmarks.md#overload), against the commit before.
+Commits as a share of the load. The real runs are those of [the table](../docs/reference/benchmarks.md#overload), against the commit before.
 
 | | without credits | with |
 |---|---|---|

@@ -11,21 +11,21 @@ These figures are of releases 0.1.0 to 0.3.0, on one flat cluster. They are kept
 | One building of 900 cells, 6,000 firings a second | 3; 8 cores and 12 GiB of heap each | 2.3 cores on the leader |
 
 - **A building is one shard, whose rules run on one thread.** In release 0.1.0 it carried 900 cells on machines of its own. On a machine that it shares with its
-  gateways and devices, 0.3.0 [commits 3,000 to 4,000 firings a second](../docs/benchmarks.md#one-large-building) there. Given more, it logs a warning and
-  [slows the reports](../docs/architecture.md#under-load). Split a larger building by giving its wings different first names.
+  gateways and devices, 0.3.0 [commits 3,000 to 4,000 firings a second](../docs/reference/benchmarks.md#one-large-building) there. Given more, it logs a warning and
+  [slows the reports](../docs/how-it-works/architecture.md#under-load). Split a larger building by giving its wings different first names.
 - **A gateway process** takes about 1.4 cores for each 100 cells at the peak. Leave it as much again to spare: the radio waits whenever its gateway does.
 - Set `-Xms` equal to `-Xmx`, and `-XX:+AlwaysPreTouch`, in `ROUSE_JAVA_OPTS`.
 - **Disk:** for one campus the log stays under 200 MiB and the snapshots near 15 MiB. History grows by 7 MiB for each
-  minute of peak, up to [its limit](../docs/daily-work.md): 3.5 GiB for 14 buildings, or eight hours of peak.
+  minute of peak, up to [its limit](../docs/guide/daily-work.md): 3.5 GiB for 14 buildings, or eight hours of peak.
 - A counter in another building serves about 50 client transactions a second when machines are 4 ms apart. Rules avoid
-  that limit by [running where the counter is](../docs/rules.md).
+  that limit by [running where the counter is](../docs/reference/rules.md).
 
 ## Figures
 
 This first table is of release 0.1.0. Each row is one run of `campus-peak` at full load, scored after a 20 s warm-up. **No run in this table had a violation.**
 The machines are Linux virtual machines whose traffic passes through tunnels. Those take a further one to three cores on
 each coordinator, and processors differ by up to a factor of two. Runs marked * were made before devices
-[voted at a call](../docs/device.md#ready-at-a-call), which takes about 50 ms off the p99. Flash was synced only in the run with many faults.
+[voted at a call](../docs/how-it-works/device.md#ready-at-a-call), which takes about 50 ms off the p99. Flash was synced only in the run with many faults.
 
 | Run | Machines | Scored | Wait p50 / p99 | Served | Within 1 s |
 |---|---|---|---|---|---|
@@ -49,8 +49,8 @@ each coordinator, and processors differ by up to a factor of two. Runs marked * 
 - **Many faults:** power cuts of three cell hosts, a clock 120 s fast, a coordinator destroyed and a second's power cut 9 s
   later, 8 s partitions of a coordinator both ways and each way, and a slow disk. Nine tenths of the unserved firings fell
   in the time that the cell hosts were down. The worst coordinator's fault cut off the leader of eight buildings, and lost 62.
-- **A cold start** of one campus is ready in 21 s, since a cell's devices [join in turns](../docs/gateway.md#joining). It costs the dearest
-  device 1.5% to 2.1% of a day's allowance, so the target of 2% is **missed** in one of the three [300-cell runs](../docs/benchmarks.md#the-peak).
+- **A cold start** of one campus is ready in 21 s, since a cell's devices [join in turns](../docs/how-it-works/gateway.md#joining). It costs the dearest
+  device 1.5% to 2.1% of a day's allowance, so the target of 2% is **missed** in one of the three [300-cell runs](../docs/reference/benchmarks.md#the-peak).
   On a starved host it reached 6%. Start the gateways first: devices that find none for seconds pay more.
 
 ### Failures at the peak
@@ -82,7 +82,7 @@ after any calm moment too.
 - **On slow disks** firings suffer more than requests do: the median wait was 1.1 s, and 1% were never served. A lone sync took 190 ms at 40 operations, and
   the log's take longer.
 - **At a 700 ms round trip** a room that changes every second never commits. In the simulation such a room's devices can pass
-  their [bound on waste](../docs/batteries.md).
+  their [bound on waste](../docs/guide/batteries.md).
 - **On Linux before 6.15**, TCP waits 200 ms to send a lost packet again. An older commit then served 83% at 20% loss.
 
 `benchmarks/failures` plays these on one machine, simulated or with `--real`, apart from the partition. The simulation charges nothing for

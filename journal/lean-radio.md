@@ -7,7 +7,7 @@ of airtime, and a model said that 8% less would buy about 10% of p99. The releas
 paced what came up: reports, votes and asks each repeated on the device's own timer, and crowded out the answers that would have ended them.
 
 Figures here are from `rouse sim`. "PEAK" is `benchmarks/tune measure TABLE PEAK 100 32`: 32 sites of 6 cells, 154,232 firings, pooled. Two
-tables differ by about 1 ms of p99 there by chance. [Benchmarks](../docs/benchmarks.md) has the figures from real processes.
+tables differ by about 1 ms of p99 there by chance. [Benchmarks](../docs/reference/benchmarks.md) has the figures from real processes.
 
 ## What was built (41506e5e)
 
@@ -23,7 +23,7 @@ tables differ by about 1 ms of p99 there by chance. [Benchmarks](../docs/benchma
 On one site of 21 cells the first run gave a p99 of 227 ms and 921 µC a firing, where the release gave 242 ms and 1,193 µC.
 
 Short numbers went into the Spin model (`model/short-numbers.pml`) first, and it found a counterexample to my first rule for honouring one. The rule in
-[the protocol](../docs/radio-protocol.md) is the amended one.
+[the protocol](../docs/reference/radio-protocol.md) is the amended one.
 
 ## Tuning
 

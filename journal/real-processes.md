@@ -86,5 +86,5 @@ much of the cost is in small messages and syncs. Proposing on a beat that all of
 
 `af65bfb` against `ce88d3d`, alternately, seeds 901 to 903. p99 was 325, 321 and 327 ms, against 677, 564 and endless. The
 machine waited 61, 8 and 63 s for its host in the first three, and 25, 112 and 127 s in the others. No run had a violation.
-[The docs](../docs/benchmarks.md) have the table. Two figures there were not explained: half-applied p99 was 714 ms at
+[The docs](../docs/reference/benchmarks.md) have the table. Two figures there were not explained: half-applied p99 was 714 ms at
 `--load 0.05` and 1,019 ms in `hot-tuple`, perhaps because the rules that fire at installation weigh more in a quiet run.

@@ -4,7 +4,7 @@
 
 Written scenarios passed, and so had 600 random fault schedules. What nobody had tried was random rules: lines across
 shards that cannot be met, devices that listen only in their windows, and small batteries, all amid faults. The method
-is in [the docs](../docs/testing.md).
+is in [the docs](../docs/how-it-works/testing.md).
 
 ## What ran
 
@@ -149,7 +149,7 @@ It ran at `6b94889c`:
 ./rouse soak --from 1050001 --seeds 50000 --threads 10
 ```
 
-That is 100,000 seeds, of which 2,439 were [rough](../docs/testing.md#rough-seeds). **109 failed**: 101 rough seeds and 8 others.
+That is 100,000 seeds, of which 2,439 were [rough](../docs/how-it-works/testing.md#rough-seeds). **109 failed**: 101 rough seeds and 8 others.
 Except where the tables say so, the failing seeds were played again at `18b70337`. No sweep has run at that commit.
 
 These are the failing seeds that are not rough:
@@ -159,7 +159,7 @@ These are the failing seeds that are not rough:
 | `no-progress` | 1009280, 1014834, 1065072, 1085903 | With wake calls of 50 ms over a poor path, the gateway called a device without end and never sent it a frame. | Pass. Mended in `2ffdd62b`, and held by `SchedulerTest`. |
 | `action-bound` | 1003957 | A device without a wake-up receiver said when its window opens, and that frame came 3 s late. The gateway aimed wrong, and after a jam the device acted 0.7 s past its bound. | Passes. `18b70337` ignores such a frame if a later one has overtaken it (`DeliveryTest`). One that nothing overtakes still misleads. |
 | `battery-bound` | 1058700 | A sensor with an allowance of 0.1 µA held an offer through an outage and three power cuts. It listened until its own limit stopped it, and spent 26,161 µC where 26,160 are allowed. | Still fails. |
-| `no-match-forgotten` | 1028749 | A rule failed four times on a device with an allowance of 0.3 µA, and was [paced](../docs/batteries.md#how-it-works) as designed. The check sees only the two attempts that locked the device, so it expects no pacing. | Still fails. The check's estimate is at fault. |
+| `no-match-forgotten` | 1028749 | A rule failed four times on a device with an allowance of 0.3 µA, and was [paced](../docs/guide/batteries.md#how-it-works) as designed. The check sees only the two attempts that locked the device, so it expects no pacing. | Still fails. The check's estimate is at fault. |
 | `starved` | 1098440 | A rule kept running out of time long after the last fault. Not traced. | Still fails. |
 
 Every rough seed that failed has far links, or else six hops (`deep`) on a channel where frames collide. At `18b70337`, 17 of them pass and 81 still fail.

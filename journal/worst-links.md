@@ -6,7 +6,7 @@ With every path three hops at 20% loss, 0.3.0 served half of the peak within a s
 A trace of every frame showed 137 ms of airtime a firing, on a channel that has 150.
 
 The trials here are of `campus-peak` on seeds 1 to 8, with 7 cells and one coordinator. Two runs of the peak differ by about 4 ms of p99 by chance, and far links' unserved by about a third.
-[Benchmarks](../docs/benchmarks.md#other-radios-and-loads) has the figures on other sites. `RadioFiguresTest` now guards each row.
+[Benchmarks](../docs/reference/benchmarks.md#other-radios-and-loads) has the figures on other sites. `RadioFiguresTest` now guards each row.
 
 ## Tags that cost less
 

@@ -1,5 +1,5 @@
 /*
- * The commit protocol, with all of its safety rules at once. docs/model.md says what is left out.
+ * The commit protocol, with all of its safety rules at once. docs/how-it-works/model.md says what is left out.
  *
  * Two shards own one device each. Two transactions write to both devices, and the second may be chained behind the
  * first. -DWITHOUT_<RULE> switches one rule off, so that ./check can show that the assertions notice.

@@ -8,6 +8,7 @@ import urllib.request
 from archive import unpack
 from browser import LOOPBACK
 from campus import DemoCase
+from links import broken_links, pages_under
 
 
 class ArchiveTest(DemoCase):
@@ -19,6 +20,12 @@ class ArchiveTest(DemoCase):
         self.assertEqual(self.rouse("put", "b01/c01/lab-2/fan", '("speed", 50)')["outcome"], "committed")
         with LOOPBACK.open(urllib.request.Request(self.told(r"console +(\S+)"))) as page:
             self.assertIn(b"<title>Rouse</title>", page.read())
+
+    def test_every_link_in_the_archive_leads_somewhere(self):
+        home = self.scratch / "some where"
+        pages = pages_under(home)
+        self.assertIn(home / "docs/guide/install.md", pages)
+        self.assertEqual(broken_links(pages), [])
 
     def test_a_site_in_service_needs_none_of_the_test_benchs_jars(self):
         bare = self.scratch / "bare"

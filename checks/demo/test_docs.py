@@ -16,6 +16,7 @@ from pathlib import Path
 
 from by_hand import type_in
 from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, until
+from links import broken_links, pages_under
 from ports import free_port
 
 PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/README.md")]
@@ -77,15 +78,15 @@ class WithTheDemoTest(DemoCase):
 
     def test_a_first_transaction(self):
         self.reader.follow("README.md", "rouse txn", r"(?s)committed.*fan is applied")
-        self.reader.follow("docs/command-line.md", "rouse put", r"(?s)committed.*fan is applied")
-        self.reader.follow("docs/api.md", "curl", '"outcome":"committed"')
-        self.reader.follow("docs/console.md", "rouse batteries", "purge:b01")
+        self.reader.follow("docs/reference/command-line.md", "rouse put", r"(?s)committed.*fan is applied")
+        self.reader.follow("docs/reference/api.md", "curl", '"outcome":"committed"')
+        self.reader.follow("docs/guide/console.md", "rouse batteries", "purge:b01")
 
     def test_the_bridge(self):
         broker = Program(self.reader.folder / "broker.log", [MOSQUITTO, "-p", self.reader.ports["1883"]])
         self.addCleanup(broker.stop)
         broker.printed("running")
-        shell = self.reader.start("docs/mqtt.md", "rouse mqtt")
+        shell = self.reader.start("docs/guide/mqtt.md", "rouse mqtt")
         self.assertEqual(shell.process.wait(), 0, shell.text())
         until("the answer", lambda: 'rouse/answers/m1 {"outcome":"committed"' in shell.text())
 
@@ -98,12 +99,12 @@ class WithTheDemoTest(DemoCase):
             "rouse pause": "Resumed b01",
             "rouse replace": "Install unit 2",
         }.items():
-            self.reader.follow("docs/daily-work.md", words, expected)
+            self.reader.follow("docs/guide/daily-work.md", words, expected)
         self.assertIn("purge:b01/c01/lab-1", (self.reader.folder / "history.csv").read_text())
 
     def test_an_inspection(self):
-        self.reader.follow("docs/records.md", "rouse audit", "why: filter change")
-        self.reader.follow("docs/records.md", "rouse trend", r"(?s)co2 +ppm +\d+.*fan +health +ok")
+        self.reader.follow("docs/guide/records.md", "rouse audit", "why: filter change")
+        self.reader.follow("docs/guide/records.md", "rouse trend", r"(?s)co2 +ppm +\d+.*fan +health +ok")
         self.reader.environment["TOKEN_FILE"] = self.told(r"token file +(\S+)")
         scrape = self.reader.type('curl -sf -H "Authorization: Bearer $(cat $TOKEN_FILE)" "${ROUSE_SERVER%%,*}/metrics/points"')
         scrape.printed(r'^rouse_point\{building="b01",device="b01/c01/lab-1/co2",point="ppm",role="sensor"\} \d+$')
@@ -113,12 +114,12 @@ class WithoutAClusterTest(unittest.TestCase):
     def test_scenarios_and_credentials(self):
         reader = Reader(self)
         reader.follow("examples/hospital/README.md", "rouse sim", '"act"')
-        reader.follow("docs/scenarios.md", "rouse verify", "served")
+        reader.follow("docs/reference/scenarios.md", "rouse verify", "served")
         shutil.copytree(ROOT / "examples/hospital/airlock/site", reader.folder / "site")
-        reader.follow("docs/security.md", "--coordinators 5", "5 coordinators")
+        reader.follow("docs/guide/security.md", "--coordinators 5", "5 coordinators")
 
     def test_nodes_by_hand(self):
-        shell = Reader(self).start("docs/running.md", "cluster.csv")
+        shell = Reader(self).start("docs/guide/running.md", "cluster.csv")
         shell.printed("running 5 devices")
         shell.process.stdin.write(b"h/lab-1/co2 ppm 1200\n")
         shell.process.stdin.flush()
@@ -127,7 +128,7 @@ class WithoutAClusterTest(unittest.TestCase):
     def test_each_step_of_the_first_site_prints_what_the_page_shows(self):
         reader = Reader(self)
         shell = devices = None
-        for language, text in all_blocks("docs/first-site.md"):
+        for language, text in all_blocks("docs/guide/first-site.md"):
             if language == "typed":
                 devices.process.stdin.write(text.encode())
                 devices.process.stdin.flush()
@@ -189,11 +190,6 @@ class WithoutAClusterTest(unittest.TestCase):
                             self.assertRegex(usage(*shlex.split(command)), option + r"\b")
 
     def test_every_link_leads_somewhere(self):
-        for page in PAGES:
-            for target, anchor in re.findall(r"]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
-                with self.subTest(page=page.name, link=f"{target}#{anchor}"):
-                    linked = page.parent / target if target else page
-                    self.assertTrue(linked.exists())
-                    if anchor:
-                        headings = re.findall(r"^#+ (.*)", linked.read_text().lower(), re.M)
-                        self.assertIn(anchor, [re.sub(r"[^\w -]", "", one).replace(" ", "-") for one in headings])
+        pages = pages_under(ROOT)
+        self.assertLessEqual(set(PAGES), set(pages))
+        self.assertEqual(broken_links(pages), [])

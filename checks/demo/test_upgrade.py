@@ -1,4 +1,4 @@
-"""The steps of docs/upgrading.md, and a change of replicas, on real processes. Each test prints how long service was out."""
+"""The steps of docs/guide/upgrading.md, and a change of replicas, on real processes. Each test prints how long service was out."""
 
 import os
 import signal

@@ -100,7 +100,7 @@ class Ordeals:
                 self._restart(node)
 
     def _restart(self, node):
-        """The steps of docs/upgrading.md for one node."""
+        """The steps of docs/guide/upgrading.md for one node."""
         if node in self._cluster.coordinators:
             wait_until(f"{node.name} to be safe to restart", lambda: self._cluster.is_safe_to_restart(node), 60)
         self._faults.stop("upgrade", [node], signal.SIGTERM)

@@ -1,4 +1,4 @@
-"""The part of docs/batteries.md that shows in outcomes. What a device has spent cannot be seen from outside."""
+"""The part of docs/guide/batteries.md that shows in outcomes. What a device has spent cannot be seen from outside."""
 
 import math
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Works out, from docs/rules.md, what a transaction's lines demand. It knows the forms that the workload uses."""
+"""Works out, from docs/reference/rules.md, what a transaction's lines demand. It knows the forms that the workload uses."""
 
 import ast
 import functools

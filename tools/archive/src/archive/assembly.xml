@@ -20,6 +20,10 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The manual links to these. -->
+        <include>journal/**</include>
+        <include>benchmarks/etcd/README.md</include>
+        <include>checks/independent/promises.md</include>
       </includes>
       <excludes>
         <exclude>**/node_modules/**</exclude>

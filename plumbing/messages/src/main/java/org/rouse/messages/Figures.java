@@ -12,7 +12,7 @@ import org.rouse.messages.proto.TimelineRow;
 
 /** What leaders, and those who merge their inspections, must agree on. */
 public final class Figures {
-    /** About what one part costs its device at peak: see docs/benchmarks.md. */
+    /** About what one part costs its device at peak: see docs/reference/benchmarks.md. */
     public static final double PART_UC = 450;
 
     /** The highest level of strain that a gateway reports. */
@@ -20,7 +20,7 @@ public final class Figures {
     /** About what one report costs: see journal/console.md. */
     public static final double SAMPLE_UC = 150;
 
-    /** About what one heartbeat costs a device that is asked after: see docs/health.md. */
+    /** About what one heartbeat costs a device that is asked after: see docs/guide/health.md. */
     public static final double HEARTBEAT_UC = 60;
 
     /** Two AA cells, 2,400 mAh. */

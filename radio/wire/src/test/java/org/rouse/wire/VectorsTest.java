@@ -15,7 +15,7 @@ import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Uplink.Sample;
 
-/** Keeps the test vectors of docs/radio-protocol.md true. */
+/** Keeps the test vectors of docs/reference/radio-protocol.md true. */
 class VectorsTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final long HARDWARE_ID = 0x0011223344556677L;
@@ -32,7 +32,7 @@ class VectorsTest {
         downlinkPayloads();
         uplinkPayloads();
         sealedFrames();
-        List<String> documented = Files.readAllLines(Path.of("../../docs/radio-protocol.md")).stream()
+        List<String> documented = Files.readAllLines(Path.of("../../docs/reference/radio-protocol.md")).stream()
                 .filter(line -> line.matches("[DUKF]\\d+ {2}.*"))
                 .toList();
         assertThat(String.join("\n", documented)).isEqualTo(String.join("\n", vectors));

@@ -13,7 +13,7 @@ import org.rouse.rules.Line;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
-/** What docs/rules.md says that lines do: one after the other, on copies of the bags, trying every tuple. */
+/** What docs/reference/rules.md says that lines do: one after the other, on copies of the bags, trying every tuple. */
 final class PlainInterpreter {
     private PlainInterpreter() {}
 

@@ -38,7 +38,7 @@ import org.rouse.site.BacnetType;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.UdpAddress;
 
-/** What docs/bacnet.md promises, on one controller with a whole campus behind it. */
+/** What docs/guide/bacnet.md promises, on one controller with a whole campus behind it. */
 class BacnetPlantTest {
     private static final BacnetAddress ADDRESS = BacnetAddress.of(new UdpAddress("10.0.0.1", UdpAddress.BACNET_PORT));
 

@@ -15,7 +15,7 @@ import org.rouse.simulation.wired.PlantHistory.Trouble;
 import org.rouse.simulation.wired.PlantHistory.Verb;
 
 /**
- * Where the commits let one output stand, as docs/plant-safety.md tells it. Two things are unknown from outside: how many of the commands
+ * Where the commits let one output stand, as docs/guide/plant-safety.md tells it. Two things are unknown from outside: how many of the commands
  * the device has carried out, and whether a timed hold has ended. The answer is the value of every choice that the time bounds allow.
  */
 final class Commanded {

@@ -152,7 +152,7 @@ final class OutputJudge {
                 && moves.stream().noneMatch(move -> move.write() != null && move.atUs() <= takeover.beganUs());
     }
 
-    /** A point that changes while a commit to it is open and the drive is unwatched is written once more, as docs/modbus.md says. */
+    /** A point that changes while a commit to it is open and the drive is unwatched is written once more, as docs/guide/modbus.md says. */
     private boolean mayPassForARestart(Takeover takeover) {
         boolean wasUnwatched = calm.troubles().stream()
                 .anyMatch(trouble -> trouble.fromUs() != takeover.beganUs()

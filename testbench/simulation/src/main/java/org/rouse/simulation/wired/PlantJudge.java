@@ -15,7 +15,7 @@ import org.rouse.simulation.wired.PlantHistory.Trouble;
 
 /** Judges a whole history: each output by {@link OutputJudge}, and here what is said of each device. */
 final class PlantJudge {
-    /** How long the health of a device may lag that of its cell, by docs/health.md. */
+    /** How long the health of a device may lag that of its cell, by docs/guide/health.md. */
     private static final long CELL_NEWS_US = 20_000_000;
 
     private static final long RADIO_VOTE_US = 500_000;
