@@ -69,3 +69,5 @@ room for more large ones.
 
 **That guess was wrong, or not the whole cause.** With the limit back, two coordinators still ran out of memory, each after it came to lead, with 125 MB on disk. The test also has 256 watchers that never read.
 By reading, each one's gap was filled from the history at once, with its own decoded copy of up to 512 large decisions. Gaps are now filled one at a time.
+
+A block of the history now also ends at 1 MB, where it ended only at 512 decisions, so at most about 16 MB wait to be packed. That was not measured by itself.

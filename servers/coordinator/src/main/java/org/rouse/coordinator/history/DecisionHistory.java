@@ -38,6 +38,7 @@ public final class DecisionHistory {
     private static final Logger LOG = LoggerFactory.getLogger(DecisionHistory.class);
     static final int FORMAT = 1;
     private static final int BLOCK_DECISIONS = 512;
+    private static final int BLOCK_BYTES = 1 << 20;
     private static final long WRITE_WITHIN_US = 5_000_000;
     static final int FILE_BYTES = 1 << 20;
     /** What any file takes of a disk, which also bounds their number. */
@@ -69,6 +70,7 @@ public final class DecisionHistory {
 
     private final List<EncodedDecision> unwritten = new ArrayList<>();
     private long cursor;
+    private long unwrittenBytes;
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
     private LongSupplier steadyUs = () -> 0;
@@ -147,7 +149,10 @@ public final class DecisionHistory {
         }
         unwritten.addAll(decisions.decisions());
         cursor = decisions.cursor();
-        if (unwritten.size() >= BLOCK_DECISIONS) {
+        for (EncodedDecision decision : decisions.decisions()) {
+            unwrittenBytes += decision.sizeBytes();
+        }
+        if (unwritten.size() >= BLOCK_DECISIONS || unwrittenBytes >= BLOCK_BYTES) {
             endBlock();
         }
     }
@@ -168,6 +173,7 @@ public final class DecisionHistory {
         timer.cancel();
         Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0), steadyUs.getAsLong());
         unwritten.clear();
+        unwrittenBytes = 0;
         writing.add(packed.block);
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {

@@ -42,7 +42,7 @@ public final class EncodedDecision {
         return txn.endsWith(Long.toString(counter));
     }
 
-    int sizeBytes() {
+    public int sizeBytes() {
         return bytes.length;
     }
 
