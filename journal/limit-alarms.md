@@ -19,5 +19,8 @@ the fixture's next leader starts its clock at the last entry, as after an outage
 ## Late readings that come one by one
 
 On real processes, four excursions of 2 s that a dead gateway had held up raised a limit with a delay of 5 s four times. The leader judged each late reading before the next had come.
-The same story in simulation raised none. Now a late reading that does not itself prove the delay holds the alarm back for 5 s. Waiting for a reading that is on time would be exact,
-but a sensor that stays past its limit sends none.
+The same story in simulation raised none. The first mend held the alarm back for 5 s after a late reading. A new leader did not know that a reading had been late, and raised the alarm all the same.
+So did any leader if the reading that ended an excursion was the first to be held up.
+
+Both took silence for proof. Now the leader asks the sensor when the delay is up, and raises the alarm once the sensor's watermark has passed that time, as rules' timers do. That costs one ping for each alarm.
+A sensor that has not answered within its wake period and 10 s, or a minute at most, gets its alarm too, which then ends "when the sensor was last heard". A probe that dies warm must not go unnoticed.

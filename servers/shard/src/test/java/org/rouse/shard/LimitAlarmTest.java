@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -80,6 +81,7 @@ class LimitAlarmTest {
                 .setRoute("pharmacy")
                 .setEscalateAfterMs(ESCALATES_AFTER_S * 1000L)
                 .setEscalateTo("on-call");
+        campus.gateway("a").answersEveryProbe = true;
         campus.gateway("a").sample("a/co2", 5);
         campus.pass(100);
         campus.installWith(plan);
@@ -157,15 +159,45 @@ class LimitAlarmTest {
     @Test
     void aShortExcursionWhoseLateReadingsComeOneByOneRaisesNoAlarmButALastingOneDoes() {
         campus.pass(60_000);
+        // A real sensor puts its oldest unlogged reading on any answer, where the fixture's would answer without.
+        campus.gateway("a").mute.add("a/co2");
         campus.gateway("a").lateSample("a/co2", 9, 40_000);
         campus.pass(2_000);
         campus.gateway("a").lateSample("a/co2", 5, 40_000);
+        campus.gateway("a").mute.clear();
         campus.pass(10_000);
         assertThat(shown()).isEmpty();
 
         campus.gateway("a").lateSample("a/co2", 9, 40_000);
         campus.pass(6_000);
         assertThat(shown()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 40_000})
+    void aNewLeaderWaitsForTheReadingThatEndedAnExcursionWithinItsDelay(long lateByMs) {
+        campus.pass(60_000);
+        campus.gateway("a").mute.add("a/co2");
+        campus.gateway("a").lateSample("a/co2", 9, lateByMs);
+        campus.pass(1_000);
+        campus.tuples("a/store");
+        campus.log("a").electAnother();
+        campus.pass(8_000);
+        campus.gateway("a").lateSample("a/co2", 5, lateByMs + 7_000);
+        campus.pass(30_000);
+
+        assertThat(shown()).isEmpty();
+    }
+
+    @Test
+    void aSensorThatFallsSilentPastItsLimitRaisesAnAlarmThatSaysSo() {
+        campus.gateway("a").mute.add("a/co2");
+        raise();
+        campus.pass(15_000);
+
+        assertThat(shown())
+                .extracting(Alarm::getText)
+                .containsExactly("v read 9, above 8, when the sensor was last heard");
     }
 
     private void raise() {

@@ -32,6 +32,9 @@ import org.rouse.tuples.Value;
 final class TestGateway {
     private static final long RADIO_US = 20_000;
 
+    /** Without it, only a probe that finds its device mute is answered, once that ends. */
+    boolean answersEveryProbe;
+
     /** Devices that answer no prepare or probe until they are taken out of this set. */
     final Set<String> mute = new HashSet<>();
     /** Devices that do not acknowledge a commit. */
@@ -254,7 +257,9 @@ final class TestGateway {
             }
             items.add(item);
             told.add(item.getKindCase().name().toLowerCase(Locale.ROOT) + " " + device(item));
-            if (item.hasPrepare() || item.hasCommit() || (item.hasProbe() && mute.contains(device(item)))) {
+            if (item.hasPrepare()
+                    || item.hasCommit()
+                    || (item.hasProbe() && (answersEveryProbe || mute.contains(device(item))))) {
                 unanswered.add(item);
                 campus.clock.after(RADIO_US, () -> answer(item));
             } else if (item.hasRelease()) {

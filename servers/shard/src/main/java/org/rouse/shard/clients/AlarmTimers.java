@@ -4,12 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AlarmPolicySpec;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.platform.Loop;
+import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Excursion;
@@ -22,11 +25,15 @@ import org.rouse.shard.state.ShardState;
 final class AlarmTimers {
     private static final int MOST_AT_ONCE = 500;
     private static final long LEAST_WAIT_US = 10_000;
-    private static final long LATE_US = 1_000_000;
-    /** A late reading may have more behind it, of which one ends its excursion within the delay. */
-    private static final long BACKLOG_FOLLOWS_WITHIN_US = 5_000_000;
+    private static final long POLL_US = 100_000;
+
+    /** With a wake period, the bound within which a sensor that works is reached. */
+    private static final long REACH_US = 10_000_000;
+
+    private static final long MOST_PATIENCE_US = 60_000_000;
 
     private final Tenure tenure;
+    private final Watermarks watermarks;
     private final Runnable onDue;
     /** It is the loop's own, since one of the agenda's would keep the building from resting. */
     private Loop.Timer timer = () -> {};
@@ -35,24 +42,21 @@ final class AlarmTimers {
     /** When each alarm that has an escalation is due for it, on the steady clock. */
     private Map<Calling, Long> escalations = Map.of();
 
-    private Map<String, Heard> heardByLimit = new HashMap<>();
+    private Map<String, Asked> askedByLimit = new HashMap<>();
     private long seenChanges = -1;
     private long seenVersion;
     private long nextEscalationUs = Long.MAX_VALUE;
 
     private record Calling(long id, long conditionId, long sinceWallUs, long afterMs) {}
 
-    /** When a device's newest sample was taken, and from when its silence means that it has no more. */
-    private record Heard(long takenUs, long caughtUpUs) {}
+    /** Since when this leader has asked a sensor whether it has any reading after the one taken at that time. */
+    private record Asked(long takenUs, long sinceUs) {}
 
     /** {@code onDue} must call {@link #run}. */
-    AlarmTimers(Tenure tenure, Runnable onDue) {
+    AlarmTimers(Tenure tenure, Watermarks watermarks, Runnable onDue) {
         this.tenure = tenure;
+        this.watermarks = watermarks;
         this.onDue = onDue;
-        tenure.state()
-                .excursions()
-                .all()
-                .forEach(excursion -> heardByLimit.put(excursion.getLimit(), new Heard(newestSampleUs(excursion), 0)));
     }
 
     /** {@code changes} rises with each change to an alarm or a shelving. */
@@ -82,44 +86,52 @@ final class AlarmTimers {
     private long raiseLimits(long nowUs) {
         long nextUs = Long.MAX_VALUE;
         int raised = 0;
-        Map<String, Heard> earlier = heardByLimit;
-        heardByLimit = new HashMap<>();
+        Map<String, Asked> earlier = askedByLimit;
+        askedByLimit = new HashMap<>();
         for (Excursion excursion : tenure.state().excursions().all()) {
             long dueUs = excursion.getOver() ? Math.min(nowUs, excursion.getDueSteadyUs()) : excursion.getDueSteadyUs();
-            long sureUs = excursion.getOver() ? dueUs : sureUs(excursion, earlier, nowUs);
-            if (sureUs <= nowUs && raised++ < MOST_AT_ONCE) {
+            DeviceSpec unheard = dueUs <= nowUs ? unheardSensor(excursion) : null;
+            if (unheard != null && awaits(excursion.getLimit(), unheard, earlier, nowUs)) {
+                nextUs = Math.min(nextUs, (nowUs / POLL_US + 1) * POLL_US);
+            } else if (dueUs <= nowUs && raised++ < MOST_AT_ONCE) {
                 tenure.log()
                         .record(Fact.newBuilder()
                                 .setRaised(Alarm.newBuilder()
                                         .setKind(Excursions.ALARM_KIND)
                                         .setSubject(excursion.getLimit())
-                                        .setText(excursion.getText())
+                                        .setText(excursion.getText()
+                                                + (unheard == null ? "" : ", when the sensor was last heard"))
                                         .setSinceUs(tenure.wallUs(dueUs))
                                         .setCauseEnded(excursion.getOver())));
             } else {
-                nextUs = Math.min(nextUs, sureUs);
+                nextUs = Math.min(nextUs, dueUs);
             }
         }
         return nextUs;
     }
 
-    /** When an excursion that has yet to end will be known to have lasted for its delay. */
-    private long sureUs(Excursion excursion, Map<String, Heard> earlier, long nowUs) {
-        long takenUs = newestSampleUs(excursion);
-        Heard heard = earlier.get(excursion.getLimit());
-        if (heard == null || heard.takenUs != takenUs) {
-            heard = new Heard(takenUs, nowUs - takenUs > LATE_US ? nowUs + BACKLOG_FOLLOWS_WITHIN_US : 0);
+    /** The excursion's sensor, if a reading that ended it within its delay may still be on its way. A pause logs no readings. */
+    private @Nullable DeviceSpec unheardSensor(Excursion excursion) {
+        String name = excursion.getLimit().substring(excursion.getLimit().indexOf(':') + 1);
+        DeviceSpec sensor = tenure.plan().devices().get(name);
+        if (sensor == null || excursion.getOver()) {
+            return null;
         }
-        heardByLimit.put(excursion.getLimit(), heard);
-        long dueUs = excursion.getDueSteadyUs();
-        return takenUs >= dueUs ? dueUs : Math.max(dueUs, heard.caughtUpUs);
+        long loggedUs = tenure.state().device(name).sampledUs();
+        long heardUs = tenure.isPaused() ? loggedUs : Math.max(loggedUs, watermarks.of(name));
+        return heardUs >= excursion.getDueSteadyUs() ? null : sensor;
     }
 
-    private long newestSampleUs(Excursion excursion) {
-        String device = excursion.getLimit().substring(excursion.getLimit().indexOf(':') + 1);
-        return tenure.plan().devices().containsKey(device)
-                ? tenure.state().device(device).sampledUs()
-                : Long.MAX_VALUE;
+    /** Asks the sensor, and tells whether it still has time to answer. Each reading of a backlog starts that time again. */
+    private boolean awaits(String limit, DeviceSpec sensor, Map<String, Asked> earlier, long nowUs) {
+        long takenUs = tenure.state().device(sensor.getName()).sampledUs();
+        Asked asked = earlier.get(limit);
+        if (asked == null || asked.takenUs != takenUs) {
+            asked = new Asked(takenUs, nowUs);
+        }
+        askedByLimit.put(limit, asked);
+        watermarks.ask(sensor.getName(), true);
+        return nowUs - asked.sinceUs < Math.min(MOST_PATIENCE_US, sensor.getWakePeriodMs() * 1000L + REACH_US);
     }
 
     private long endShelvings(long nowUs) {

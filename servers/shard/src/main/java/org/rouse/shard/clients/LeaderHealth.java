@@ -48,7 +48,7 @@ public final class LeaderHealth {
             WideRounds wideRounds,
             Function<BuildingPlan, List<Alarm>> ofMachines) {
         this.ofMachines = ofMachines;
-        logged = new LoggedAlarms(tenure, this::conditions, firings::lastingCauses);
+        logged = new LoggedAlarms(tenure, firings.watermarks(), this::conditions, firings::lastingCauses);
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);

@@ -19,6 +19,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Limits;
+import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
@@ -72,13 +73,17 @@ final class LoggedAlarms {
     private record Listing(long changes, List<Alarm> alarms, List<Shelving> shelvings) {}
 
     /** The state must hold only what is committed. */
-    LoggedAlarms(Tenure tenure, Supplier<List<Alarm>> conditions, Supplier<Predicate<Alarm>> lastingCauses) {
+    LoggedAlarms(
+            Tenure tenure,
+            Watermarks watermarks,
+            Supplier<List<Alarm>> conditions,
+            Supplier<Predicate<Alarm>> lastingCauses) {
         this.tenure = tenure;
         this.conditions = conditions;
         this.lastingCauses = lastingCauses;
         tookOverUs = tenure.steadyUs();
         lookedUs = tookOverUs;
-        timers = new AlarmTimers(tenure, this::keepTime);
+        timers = new AlarmTimers(tenure, watermarks, this::keepTime);
         tenure.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
                 .forEach(alarm -> unconfirmed.add(alarm.getConditionId()));

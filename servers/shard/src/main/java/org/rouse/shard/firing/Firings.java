@@ -90,6 +90,10 @@ public final class Firings {
     }
 
     /** A rule whose text is unchanged keeps its match, its timer and its firings. One that is in quarantine is not run at all. */
+    public Watermarks watermarks() {
+        return watermarks;
+    }
+
     public void followPlan() {
         Map<Long, Rule> rules = new LinkedHashMap<>(tenure.plan().rules());
         rules.entrySet()

@@ -71,7 +71,7 @@ public final class Watermarks {
                                 && line.fields().get(0).condition().accepts(Value.of(point.getName())));
     }
 
-    long of(String bag) {
+    public long of(String bag) {
         Hearing hearing = hearings.get(bag);
         long untilUs = hearing == null ? Track.EVER_US : hearing.untilUs;
         return tenure.plan().devices().containsKey(bag)
@@ -187,7 +187,7 @@ public final class Watermarks {
     }
 
     /** Seeks a word from the bag's device. Without {@code hurry} that waits for its window, which costs it little. */
-    void ask(String bag, boolean hurry) {
+    public void ask(String bag, boolean hurry) {
         DeviceSpec device = tenure.plan().devices().get(bag);
         if (device == null) {
             askedAbroad.add(bag);
