@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.leading.Invariants;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -410,6 +411,7 @@ public final class HomeTransaction {
 
     /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
     void commit(List<Op> ops, int voteAgeMs, Decided owed, Map<String, Value> vouched) {
+        Invariants.check(isFirstInLine(), "a rule's firings commit in order");
         if (!work.owner().stillWants()) {
             cancel("some of it is no longer wanted");
             return;
@@ -490,7 +492,7 @@ public final class HomeTransaction {
 
     private void awaitShard(String building) {
         worthRecording = true;
-        obstacle = Round.silence(building);
+        obstacle = RoundStops.silence(building);
         await(List.of(building), POLL_OTHER_SHARD_US);
     }
 
@@ -566,6 +568,7 @@ public final class HomeTransaction {
     }
 
     private void finish(@Nullable Decision decision) {
+        Invariants.check(!ended, "a transaction has one outcome");
         if (decision != null) {
             tenure.trace().decided(decision, work.sinceWallUs(), reachedDevices);
         }

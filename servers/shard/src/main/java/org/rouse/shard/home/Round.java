@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.leading.Invariants;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,9 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Culprit;
@@ -26,20 +25,13 @@ import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
 
 /**
- * One try at taking a transaction from nothing to its commit.
- *
- * <pre>
- * [probe] -> bind each early step -> rehearse late steps -> gather votes -> bind each late step -> decide
- *                           ^-- in later rounds, sensors whose values go to actuators vote before the actions are bound
- * </pre>
+ * One try at taking a transaction from nothing to its commit. {@link RoundState} has its states and their legal order.
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
  * for the room is fresh enough, and no event has expired. Any other news ends it. Letting go needs no record, since only this leader
  * could have committed the round.
  */
 final class Round {
-    private static final long FOR_LATE_STEPS_US = 200_000;
-
     final int number;
     private final Home home;
     private final Tenure tenure;
@@ -53,19 +45,18 @@ final class Round {
     private final int rehearsalsEnd;
     private final int scoutedEnd;
 
-    /** It only finds out, by binding them, whether lines that cannot be rehearsed could be met. It meets and asks no device. */
+    /** Whether the round goes to {@link RoundState#BINDING_DRY}, and so cannot commit. */
     private final boolean dry;
 
-    /** The buildings that it has yet to probe. */
+    /** The buildings that the round has yet to probe. */
     private final Iterator<String> unprobed;
 
+    private RoundState state = RoundState.PROBING;
     private int nextScouted;
     private int nextStep;
     private int nextRehearsal;
     private @Nullable List<Effect> takes;
-    private boolean over;
-    private int nextTrial;
-    private boolean sensed;
+    private int nextActionRehearsed;
 
     Round(Home home, HomeTransaction transaction, Script script, int number, boolean dry) {
         this.dry = dry;
@@ -92,14 +83,6 @@ final class Round {
         }
     }
 
-    static Progress silence(String building) {
-        return Progress.newBuilder()
-                .setStatus(Progress.Status.LOST)
-                .setReason(Reason.UNREACHABLE)
-                .setDetail("the shard of " + building + " does not answer")
-                .build();
-    }
-
     /** The tuples that its early steps will take, or null until all those are bound. */
     @Nullable
     List<Effect> takes() {
@@ -111,7 +94,7 @@ final class Round {
         return transaction.work.culprit();
     }
 
-    /** This step has been found unmet. */
+    /** What the round has read that shows this step to be unmet. */
     Refutation refutation(int step) {
         return kept(
                 script.linkedTo(step).stream()
@@ -120,7 +103,7 @@ final class Round {
                 false);
     }
 
-    /** A trial has met all its lines. */
+    /** What a trial has read that shows all its lines to be met. */
     Refutation choice() {
         return kept(
                 IntStream.range(script.whenSteps(), script.steps().size())
@@ -139,58 +122,129 @@ final class Round {
                 Bindings.read(values.toBindWith(Advance.Goal.REHEARSE)));
     }
 
+    /** Takes the round's next step, unless it is waiting for an answer. */
     void proceed() {
-        if (over || shares.isAnyAwaited()) {
+        if (state.isOver() || shares.isAnyAwaited()) {
             return;
         }
-        int steps = script.steps().size();
-        if (isTheLogTooSlow()) {
-            stop(
-                    Progress.newBuilder()
-                            .setStatus(Progress.Status.UNREADY)
-                            .setReason(Reason.UNREACHABLE)
-                            .setDetail("the log of " + tenure.building() + " is too slow to commit while a sensor's"
-                                    + " vote is fresh; check the coordinators' disks, links and load")
-                            .build(),
-                    -1);
-        } else if (unprobed.hasNext()) {
+        if (VoteFreshness.isTooSlow(tenure.log(), state) && shares.anySenses()) {
+            // No sensor could vouch for the room at the commit, so none is woken or kept locked.
+            stop(RoundStops.slowLog(tenure.building()), -1);
+        } else if (!state.restsOnVotes() || mayGoOnFromItsVotes()) {
+            act();
+        }
+    }
+
+    private void enter(RoundState next) {
+        state = state.to(next);
+        act();
+    }
+
+    private void act() {
+        switch (state) {
+            case PROBING -> probe();
+            case SCOUTING -> scout();
+            case BINDING_DRY -> bindDry();
+            case MATCHING -> match();
+            case SENSING -> sense();
+            case BINDING_EARLY -> bindEarly();
+            case REHEARSING -> rehearse();
+            case VOTING -> enter(RoundState.BINDING_LATE);
+            case BINDING_LATE -> bindLate();
+            case DECIDING -> decide();
+            case COMMITTED, RELEASED -> throw new IllegalStateException("a round that is " + state + " cannot act");
+        }
+    }
+
+    private void probe() {
+        if (unprobed.hasNext()) {
             requests.probe(shares.open(unprobed.next()));
-        } else if (nextScouted < scoutedEnd) {
-            requests.scout(shares.open(script.steps().get(nextScouted).building()), nextScouted++);
-        } else if (dry && nextStep < steps) {
-            requests.bindDry(shares.open(script.steps().get(nextStep).building()), nextStep++);
-        } else if (dry) {
+        } else {
+            enter(RoundState.SCOUTING);
+        }
+    }
+
+    private void scout() {
+        if (nextScouted < scoutedEnd) {
+            requests.scout(shares.open(buildingOf(nextScouted)), nextScouted++);
+        } else {
+            enter(dry ? RoundState.BINDING_DRY : RoundState.MATCHING);
+        }
+    }
+
+    private void bindDry() {
+        if (nextStep < script.steps().size()) {
+            requests.bindDry(shares.open(buildingOf(nextStep)), nextStep++);
+        } else {
             transaction.passedDryRound();
-        } else if (sensesFirst()) {
-            return;
-        } else if (nextStep < script.early()) {
-            bindEarly();
+        }
+    }
+
+    /**
+     * A first round saves the trip of sensing, and trusts the mirror's values to last. So do those after a hold has stopped one,
+     * since a rehearsal does not always see a hold.
+     */
+    private void match() {
+        if (nextStep < script.early() && script.steps().get(nextStep).when()) {
+            bindNextEarlyStep();
+        } else if (number > 1 && !transaction.wasHeld() && !script.sent().isEmpty()) {
+            nextActionRehearsed = nextStep;
+            enter(RoundState.SENSING);
+        } else {
+            enter(RoundState.BINDING_EARLY);
+        }
+    }
+
+    /** The actions are rehearsed first, so that no sensor is woken for a round that cannot go on. */
+    private void sense() {
+        if (!shares.anyPins()) {
+            enter(RoundState.BINDING_EARLY);
+        } else if (nextActionRehearsed < Math.min(script.early(), script.scoutable())) {
+            bind(nextActionRehearsed++, Advance.Goal.REHEARSE);
+        } else {
+            state = state.to(RoundState.BINDING_EARLY);
+            transaction.voting(true);
+            for (Share share : shares.all()) {
+                if (share.pins) {
+                    requests.ask(share, -1, Advance.Goal.VOTE);
+                }
+            }
+        }
+    }
+
+    private void bindEarly() {
+        if (nextStep < script.early()) {
+            bindNextEarlyStep();
         } else if (transaction.isOnTrial()) {
             transaction.passedTrial(script, Bindings.read(values.bound()));
-        } else if (nextRehearsal < rehearsalsEnd) {
+        } else {
+            enter(RoundState.REHEARSING);
+        }
+    }
+
+    private void rehearse() {
+        if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
-        } else if (takes == null) {
-            if (!transaction.regainsHeadStart()) {
-                gatherVotes();
-            }
-        } else if (!transaction.isFirstInLine() || awaitsFeed() || awaitsEarlierBranches() || awaitsTimingOfTheLog()) {
-            return;
-        } else if (askAgainForOldVotes()) {
-            return;
-        } else if (nextStep < steps) {
-            String building = script.steps().get(nextStep).building();
+        } else if (!transaction.regainsHeadStart()) {
+            gatherVotes();
+        }
+    }
+
+    private void bindLate() {
+        if (nextStep < script.steps().size()) {
+            String building = buildingOf(nextStep);
             bind(nextStep++, script.visits(building, nextStep) ? Advance.Goal.BIND : lastGoal(building));
         } else if (onlyTriesItsChoices()) {
             transaction.backtracking.metAllLines();
             transaction.repeatRound();
         } else {
-            decide();
+            enter(RoundState.DECIDING);
         }
     }
 
     void hear(String building, Progress progress) {
         Share share = shares.get(building);
-        if (over || share == null) {
+        if (state.isOver() || share == null) {
             return;
         }
         share.heard();
@@ -198,7 +252,7 @@ final class Round {
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
             stop(requests.explained(progress), current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
         } else if (share.token() != 0 && share.token() != progress.getToken()) {
-            stop(silence(building), -1);
+            stop(RoundStops.silence(building), -1);
         } else if (share.isOnFirst(progress)) {
             share.progress = progress;
         } else if (current) {
@@ -225,7 +279,7 @@ final class Round {
         for (Share share : shares.all()) {
             if (!share.repeatIfUnanswered()) {
                 home.peers.suspect(share.building);
-                stop(silence(share.building), -1);
+                stop(RoundStops.silence(share.building), -1);
                 return;
             }
         }
@@ -239,12 +293,12 @@ final class Round {
         if (nextStep > script.early() && script.width() > 0) {
             home.lateFailures.add(transaction.work);
         }
-        end();
+        end(RoundState.RELEASED);
         shares.abort();
     }
 
     void committed() {
-        end();
+        end(RoundState.COMMITTED);
         shares.commitOwn();
         home.deliveries.deliver(transaction.id, transaction.work.owner());
         if (!script.far().puts().isEmpty()) {
@@ -257,8 +311,8 @@ final class Round {
         }
     }
 
-    private void end() {
-        over = true;
+    private void end(RoundState last) {
+        state = state.to(last);
         if (!script.otherBuildings().isEmpty()) {
             tenure.wakeups().signal(Protos.text(transaction.id));
         }
@@ -267,7 +321,7 @@ final class Round {
     private void done(Share share, Progress progress) {
         share.done(resume);
         requests.found(progress);
-        if (share.isHome() && takes != null && share.request.getGoal() == Advance.Goal.VOTE) {
+        if (share.isHome() && state.restsOnVotes() && share.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }
 
@@ -288,7 +342,7 @@ final class Round {
 
     private void adopt(List<Binding> pinned) {
         if (values.adopt(pinned)) {
-            shares.all().forEach(share -> share.outdated = share.holds && takes != null);
+            shares.all().forEach(share -> share.outdated = share.holds && state.restsOnVotes());
         }
     }
 
@@ -299,33 +353,6 @@ final class Round {
         transaction.stopped(script, why, step, earlier);
     }
 
-    /**
-     * Has the sensors whose values go to actuators vote before the actions are bound. The actions are rehearsed first, so that
-     * no sensor is woken for a round that cannot go on. A first round saves that trip, and trusts the mirror's values to last.
-     * So do those after a hold has stopped one, since a rehearsal does not always see a hold.
-     */
-    private boolean sensesFirst() {
-        if (sensed
-                || number == 1
-                || transaction.wasHeld()
-                || script.sent().isEmpty()
-                || nextStep < script.whenSteps()) {
-            return false;
-        }
-        List<Share> pinning = shares.all().stream().filter(share -> share.pins).toList();
-        nextTrial = Math.max(nextTrial, nextStep);
-        if (!pinning.isEmpty() && nextTrial < Math.min(script.early(), script.scoutable())) {
-            bind(nextTrial++, Advance.Goal.REHEARSE);
-            return true;
-        }
-        sensed = true;
-        if (!pinning.isEmpty()) {
-            transaction.voting(true);
-            pinning.forEach(share -> requests.ask(share, -1, Advance.Goal.VOTE));
-        }
-        return !pinning.isEmpty();
-    }
-
     private void gatherVotes() {
         List<Effect> taken = new ArrayList<>(1);
         boolean hasDevices = false;
@@ -334,6 +361,7 @@ final class Round {
             hasDevices |= share.holds && share.progress.getHasDevices();
         }
         takes = taken;
+        state = state.to(RoundState.VOTING);
         if (!onlyTriesItsChoices()) {
             requests.restOn(transaction.backtracking.refutations());
         }
@@ -354,6 +382,15 @@ final class Round {
     /** Without devices, each choice that fails gets as far as the late steps. */
     private boolean onlyTriesItsChoices() {
         return script.width() == 0 && transaction.backtracking.hasManyAndNoSolution();
+    }
+
+    /** Whether the votes are fresh and nothing must commit first. If not, this sees to it that the round is resumed or stopped. */
+    private boolean mayGoOnFromItsVotes() {
+        return transaction.isFirstInLine()
+                && !awaitsFeed()
+                && !awaitsEarlierBranches()
+                && !awaitsTimingOfTheLog()
+                && !requests.renewOldVotes(shares.all());
     }
 
     /** A match that another shard's readings feed is judged only once they have come as far as that shard's votes. */
@@ -378,13 +415,7 @@ final class Round {
         for (Share share : shares.all()) {
             if (share.awaitsEarlierRounds()) {
                 if (share.restsOnARoundThatLetGo()) {
-                    stop(
-                            Progress.newBuilder()
-                                    .setStatus(Progress.Status.LOST)
-                                    .setReason(Reason.DEADLINE)
-                                    .setDetail("a transaction before it let go")
-                                    .build(),
-                            -1);
+                    stop(RoundStops.earlierRoundLetGo(), -1);
                 }
                 return true;
             }
@@ -392,35 +423,13 @@ final class Round {
         return false;
     }
 
-    /** Each shard knows which of its sensors' votes have aged, and asks only those. It is also told the newest values to send. */
-    private boolean askAgainForOldVotes() {
-        boolean asked = false;
-        for (Share share : shares.all()) {
-            // One that is between two late steps renews its votes with the last of them.
-            boolean renews = share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE && share.progress.getSenses();
-            if (share.outdated || (renews && share.voteAgeUs() > oldestVoteUs())) {
-                requests.ask(share, -1, share.request.getGoal());
-                asked = true;
-            }
-        }
-        return asked;
-    }
-
-    /** A slow log will age every vote. */
     private long oldestVoteUs() {
-        boolean beforeLateSteps =
-                nextStep == script.early() && nextStep < script.steps().size();
-        return Math.max(RoundRequests.LEAST_VOTE_AGE_US, leftByTheLogUs() - (beforeLateSteps ? FOR_LATE_STEPS_US : 0));
-    }
-
-    private long leftByTheLogUs() {
-        return VotingTime.OLDEST_VOTE_US
-                - tenure.log().commitUs().orElse(takes == null ? 0 : VotingTime.OLDEST_VOTE_US);
+        return VoteFreshness.oldestUs(tenure.log(), state, nextStep == script.early() && nextStep < script.steps().size());
     }
 
     /** The log may have become slow while the shard was at rest. */
     private boolean awaitsTimingOfTheLog() {
-        if (tenure.log().wasTimedLately() || shares.all().stream().noneMatch(share -> share.progress.getSenses())) {
+        if (tenure.log().wasTimedLately() || !shares.anySenses()) {
             return false;
         }
         tenure.log()
@@ -429,34 +438,13 @@ final class Round {
         return true;
     }
 
-    /** No sensor could vouch for the room at the time of the commit, so none is woken or kept locked for it. */
-    private boolean isTheLogTooSlow() {
-        return leftByTheLogUs() < RoundRequests.LEAST_VOTE_AGE_US
-                && shares.all().stream().anyMatch(share -> share.progress.getSenses());
-    }
-
-    /** Of the oldest vote of a sensor, rounded up. Zero if none has voted. */
-    private int voteAgeMs() {
-        long ageMs = 0;
-        for (Share share : shares.all()) {
-            ageMs = share.progress.getSenses() ? Math.max(ageMs, share.voteAgeUs() / 1000 + 1) : ageMs;
-        }
-        return (int) ageMs;
-    }
-
     private void decide() {
+        Invariants.check(nextStep == script.steps().size(), "every step is bound before the decision");
         List<Op> ops = new ArrayList<>();
         List<List<WatchedWrite>> watched = new ArrayList<>();
         for (Share share : shares.all()) {
             if (share.mayHaveAnExpiredEvent()) {
-                stop(
-                        Progress.newBuilder()
-                                .setStatus(Progress.Status.FAILED)
-                                .setReason(Reason.NOK)
-                                .setBag(share.progress.getExpiringBag())
-                                .setDetail("the event expired before the decision")
-                                .build(),
-                        -1);
+                stop(RoundStops.failed(share.progress.getExpiringBag(), "the event expired before the decision"), -1);
                 return;
             } else if (share.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
@@ -469,6 +457,7 @@ final class Round {
                 ops.addAll(own);
                 watched.add(SpreadCommits.watchedWrites(tenure.plan(), own));
             } else {
+                Invariants.check(!share.holds || share.isPrepared(), "every other shard's branch is prepared before the decision");
                 ops.addAll(share.progress.getOpsList());
                 watched.add(share.progress.getWatchedWritesList());
             }
@@ -478,12 +467,12 @@ final class Round {
         }
         transaction.commit(
                 script.inLineOrder(ops),
-                voteAgeMs(),
+                shares.voteAgeMs(),
                 home.deliveries.owedBy(transaction.id, shares.all(), watched),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }
 
-    /** False if the transaction has had to abort instead. */
+    /** Adds the puts at other sites. Returns false if the transaction has had to abort instead. */
     private boolean addFarPuts(List<Op> ops) {
         String why = "too much of " + tenure.building()
                 + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
@@ -495,14 +484,7 @@ final class Round {
         } catch (ArithmeticException | IllegalArgumentException fault) {
             why = String.valueOf(fault.getMessage());
         }
-        stop(
-                Progress.newBuilder()
-                        .setStatus(Progress.Status.FAILED)
-                        .setReason(Reason.NOK)
-                        .setBag(script.far().puts().get(0).bag())
-                        .setDetail(why)
-                        .build(),
-                -1);
+        stop(RoundStops.failed(script.far().puts().get(0).bag(), why), -1);
         return false;
     }
 
@@ -521,12 +503,12 @@ final class Round {
         return !isHome(building)
                 && script.sent().isEmpty()
                 && secondStep < script.steps().size()
-                && script.steps().get(secondStep).building().equals(building);
+                && buildingOf(secondStep).equals(building);
     }
 
-    private void bindEarly() {
+    private void bindNextEarlyStep() {
         int step = nextStep++;
-        if (nextStep < script.early() && takesTwoAtOnce(script.steps().get(step).building(), nextStep)) {
+        if (nextStep < script.early() && takesTwoAtOnce(buildingOf(step), nextStep)) {
             stepsDone.add(step);
             requests.askTwo(
                     shareFor(nextStep, Advance.Goal.BIND), step, Advance.Goal.BIND, nextStep++, Advance.Goal.BIND);
@@ -540,7 +522,7 @@ final class Round {
     }
 
     private Share shareFor(int step, Advance.Goal goal) {
-        Share share = shares.open(script.steps().get(step).building());
+        Share share = shares.open(buildingOf(step));
         share.holds |= goal != Advance.Goal.REHEARSE;
         if (step == script.early() - 1 && !share.isHome() && script.width() > 0 && transaction.work.isRule()) {
             // The log works while the request travels. A client's request stays out of it, so a new leader can start it
@@ -552,7 +534,7 @@ final class Round {
 
     /** Whether nothing but the votes that it now asks for stands between it and its commit. */
     private boolean asksLast() {
-        return takes != null
+        return state.restsOnVotes()
                 && nextStep == script.steps().size()
                 && script.otherBuildings().isEmpty()
                 && transaction.isFirstInLine();
@@ -560,6 +542,10 @@ final class Round {
 
     private Advance.Goal lastGoal(String building) {
         return isHome(building) ? Advance.Goal.VOTE : Advance.Goal.PREPARE;
+    }
+
+    private String buildingOf(int step) {
+        return script.steps().get(step).building();
     }
 
     private boolean isHome(String building) {

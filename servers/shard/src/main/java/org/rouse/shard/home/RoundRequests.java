@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -16,8 +17,6 @@ import org.rouse.shard.proto.Progress;
 
 /** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
 final class RoundRequests {
-    static final long LEAST_VOTE_AGE_US = 300_000;
-
     private final HomeTransaction transaction;
     private final Script script;
     private final int round;
@@ -57,6 +56,23 @@ final class RoundRequests {
     void ask(Share share, int step, Advance.Goal goal) {
         share.ask(advance(share, step, goal).build(), step, lines(step));
         sendIfItMay(share, step);
+    }
+
+    /**
+     * Asks again each shard whose sensors' votes have aged, or whose commands lack the newest values. The shard knows which sensors to
+     * ask. Returns whether any shard was asked.
+     */
+    boolean renewOldVotes(Collection<Share> shares) {
+        boolean asked = false;
+        for (Share share : shares) {
+            // A shard that is between two late steps renews its votes with the last of them.
+            boolean renews = share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE && share.progress.getSenses();
+            if (share.outdated || (renews && share.voteAgeUs() > oldestVoteUs.getAsLong())) {
+                ask(share, -1, share.request.getGoal());
+                asked = true;
+            }
+        }
+        return asked;
     }
 
     /** Asks a shard about the culprit of the rule's last failed round. */
@@ -153,7 +169,7 @@ final class RoundRequests {
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
-                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+                .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (searching) {
             transaction.stills().forEach(request::addStills);
         }

@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.Protos;
@@ -69,6 +70,10 @@ final class Share {
         return progress.getToken();
     }
 
+    boolean isPrepared() {
+        return !awaited && request.getGoal() == Advance.Goal.PREPARE && progress.getStatus() == Progress.Status.DONE;
+    }
+
     long tripUs() {
         return tripUs;
     }
@@ -98,6 +103,7 @@ final class Share {
 
     /** A request for another shard leaves only at {@link #send}. */
     void ask(Advance next, int forStep, List<Line> lines) {
+        Invariants.check(!awaited, "a branch is asked again only after it has answered");
         request = next;
         step = forStep;
         awaited = true;

@@ -45,6 +45,25 @@ final class Shares {
         return false;
     }
 
+    /** Whether any branch reads a sensor, whose vote vouches for the room. */
+    boolean anySenses() {
+        return all().stream().anyMatch(share -> share.progress.getSenses());
+    }
+
+    /** Whether any branch has sensors whose values go to actuators. */
+    boolean anyPins() {
+        return all().stream().anyMatch(share -> share.pins);
+    }
+
+    /** The age of the oldest vote of a sensor, rounded up. Zero if none has voted. */
+    int voteAgeMs() {
+        long ageMs = 0;
+        for (Share share : all()) {
+            ageMs = share.progress.getSenses() ? Math.max(ageMs, share.voteAgeUs() / 1000 + 1) : ageMs;
+        }
+        return (int) ageMs;
+    }
+
     /**
      * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
      * merely on its way, or has only just been queued, is no worse than what stopped the round before.
@@ -59,7 +78,7 @@ final class Shares {
             if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
                 blamed = share.progress.getReason() != Reason.NO_REASON
                         ? share.progress
-                        : round > 1 && !share.isOverdue() ? lastObstacle : Round.silence(share.building);
+                        : round > 1 && !share.isOverdue() ? lastObstacle : RoundStops.silence(share.building);
             }
         }
         return blamed != null

@@ -203,6 +203,7 @@ public final class Proposals {
 
     /** The oldest entry that this leader has proposed is committed. */
     public void committed() {
+        Invariants.check(!proposed.isEmpty(), "only an entry that was proposed is committed");
         tenure.lateness().note(lagUs());
         quickestCommitUs = Math.min(quickestCommitUs, lagUs());
         Batch batch = proposed.getFirst();
@@ -218,6 +219,9 @@ public final class Proposals {
         }
         uncommittedFacts -= batch.entry.getFactsCount();
         proposed.removeFirst();
+        Invariants.check(
+                !proposed.isEmpty() || uncommittedFacts == open.entry.getFactsCount(),
+                "every recorded fact is in exactly one entry");
     }
 
     /** For a task that has waited for this decision's commit: the decision with the age of its votes, if they have grown stale. */

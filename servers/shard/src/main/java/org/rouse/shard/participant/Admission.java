@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -263,6 +264,8 @@ final class Admission {
             if (!obstacles.isEmpty()) {
                 return false;
             }
+            Invariants.check(!predecessors.contains(branch), "no branch waits for itself");
+            Invariants.check(branch.end == null || branch.prepared, "a branch that has let go claims nothing more");
             bound.effects().forEach(effect -> claims.add(branch, effect));
             bound.deadEnds().forEach(end -> claims.hold(branch, end));
             branch.commands.bound(branch.unbound, branch.request.getSentList(), bound.bindings());

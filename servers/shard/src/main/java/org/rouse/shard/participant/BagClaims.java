@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -109,6 +110,7 @@ final class BagClaims {
     }
 
     NumberedPart newPart(DeviceSpec device, long number) {
+        Invariants.check(numbered(device.getName(), number) == null, "no two undecided parts of a device share a number");
         NumberedPart part = new NumberedPart(device, number);
         toChange(device.getName()).parts.add(part);
         return part;

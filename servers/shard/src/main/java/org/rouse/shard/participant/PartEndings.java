@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Tenure;
 
@@ -41,6 +42,7 @@ final class PartEndings {
             return;
         }
         if (commit && claim.writes) {
+            Invariants.check(part.served.size() == 1, "a part that writes serves one transaction");
             claims.remove(part);
             if (claim.branch.prepared) {
                 orders.commitAsHomeHas(part.device, part.number, DeviceOrders.effort(claim.branch));

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -188,10 +189,7 @@ public final class Participant {
         } else if (request.getRequest() > 1 && request.getToken() != branch.token) {
             stop(branch, branch.lost("", "the leader of " + tenure.building() + " has let it go"));
         } else if (request.getRequest() > branch.request.getRequest()) {
-            if (!branch.unbound.isEmpty()) {
-                throw new IllegalStateException(
-                        Protos.text(branch.txn) + " was asked to go on before its lines were bound");
-            }
+            Invariants.check(branch.unbound.isEmpty(), "a branch is asked to go on only once its lines are bound");
             branch.request = request;
             if (request.getHeldUp().hasSinceSteadyUs()) {
                 branch.heldUpSinceUs = NewerSafetyCommands.sinceUs(request, tenure, peers);
@@ -220,9 +218,13 @@ public final class Participant {
     /** The ops of this shard's own branch if nothing stands between it and a commit, or else null. */
     public @Nullable List<Op> readyOps(TxnId txn) {
         Branch branch = branches.get(txn);
-        return branch != null && branch.reachedGoal && !branch.request.getGoesOn()
-                ? holdGuard.noted(branch, branch.ops())
-                : null;
+        if (branch == null || !branch.reachedGoal || branch.request.getGoesOn()) {
+            return null;
+        }
+        Invariants.check(branch.end == null, "a branch that has stopped does not commit");
+        Invariants.check(branch.predecessors.isEmpty(), "the home's branch commits after those that it was bound on top of");
+        Invariants.check(branch.hasHeardAllDevices(), "the home's branch commits only after each of its devices has voted");
+        return holdGuard.noted(branch, branch.ops());
     }
 
     /** What this shard's own branch is waiting for, or null. */
@@ -367,6 +369,7 @@ public final class Participant {
             return;
         }
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
+            Invariants.check(branch.hasHeardAllDevices(), "a branch is prepared only with the vote of each of its devices");
             branch.prepared = true;
             branch.promised = true;
             tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));
