@@ -27,6 +27,20 @@ class HighWaterTest {
     }
 
     @Test
+    void aShardThatPassesAGatewaysTermGivesItsConditionsHigherIds() {
+        pause();
+        claim(TERM_NOW + 1_000_000);
+
+        campus.cutOff.add("a/gw");
+        campus.pass(60_000);
+
+        assertThat(campus.status("a").getAlarmsList())
+                .filteredOn(alarm -> alarm.getKind().equals("unserved"))
+                .singleElement()
+                .matches(alarm -> alarm.getConditionId() > 4 * (TERM_NOW + 1_000_000));
+    }
+
+    @Test
     void aShardThatServesItsDevicesTakesNoNotice() {
         long before = term();
         claim(TERM_NOW + 1_000_000);

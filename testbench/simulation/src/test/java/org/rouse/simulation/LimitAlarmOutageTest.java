@@ -95,6 +95,49 @@ class LimitAlarmOutageTest {
                 .containsExactly("raised", "shelve", "restored", "unshelve", "returned", "acknowledge", "closed");
     }
 
+    @Test
+    void aReadingThatOnlyTheBackupHasRaisesNoAlarmAfterARestore(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.sample("b1/co2", "ppm", 900);
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "ppm", 400);
+        shop.pass(120);
+
+        shop.restore(backup);
+        shop.resume();
+        shop.pass(120);
+
+        assertThat(alarms(shop)).isEmpty();
+    }
+
+    @Test
+    void aNormalReadingThatOnlyTheBackupHasEndsNoAlarmAfterARestore(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.sample("b1/co2", "ppm", 500);
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "ppm", 900);
+        shop.pass(120);
+
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(alarms(shop)).singleElement().extracting(Alarm::getCount, Alarm::getCauseEnded).containsExactly(1L, false);
+    }
+
+    @Test
+    void anExcursionThatBeginsInAPauseGetsItsWholeDelay(@TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a test"));
+        shop.pass(120);
+        shop.sample("b1/co2", "ppm", 900);
+
+        shop.resume();
+        assertThat(alarms(shop)).isEmpty();
+        shop.pass(70);
+
+        assertThat(alarms(shop)).hasSize(1);
+    }
+
     private static Workshop withTheTable(Path folder) throws IOException {
         Workshop shop = new Workshop(folder);
         Map<String, String> files = new HashMap<>(shop.files().files());

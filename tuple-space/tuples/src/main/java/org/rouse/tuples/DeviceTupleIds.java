@@ -32,6 +32,11 @@ public final class DeviceTupleIds {
         return id <= sampled(1, 0);
     }
 
+    /** The incarnation of the device that took this reading or event. */
+    public static int incarnation(long id) {
+        return (int) (-id >> SAMPLE_BITS);
+    }
+
     public static long sampleNumber(long id) {
         return -id & ((1L << SAMPLE_BITS) - 1);
     }

@@ -1,5 +1,7 @@
 package org.rouse.shard.state;
 
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -28,7 +30,8 @@ import org.rouse.tuples.Value;
  * alarmed --the same--> normal
  * </pre>
  *
- * <p>A sensor that has no reading stays as it was.
+ * <p>A sensor that has no reading stays as it was. So does one that has not reported since it last joined, since its bag may have a
+ * backup's reading. A reading from a pause has no date, so it starts no delay.
  */
 public final class Excursions {
     public static final String ALARM_KIND = "limit";
@@ -91,11 +94,17 @@ public final class Excursions {
     }
 
     private void review(ShardState state, LimitSpec limit, ShardState.Listener listener) {
-        Value reading = state.shelves.pointValue(limit.getDevice(), limit.getPoint());
-        if (reading == null) {
+        Entry entry = state.shelves.pointEntry(limit.getDevice(), limit.getPoint());
+        if (entry == null) {
             return;
         }
-        long takenUs = state.device(limit.getDevice()).sampledUs;
+        DeviceState device = state.device(limit.getDevice());
+        boolean isDated = DeviceTupleIds.incarnation(entry.id()) == device.incarnation;
+        if (!isDated && !wasHeardInThePause(device, entry)) {
+            return;
+        }
+        Value reading = entry.tuple().get(1);
+        long takenUs = device.sampledUs;
         boolean isNormal = breach(limit, reading, number(limit.getDeadband())) == null;
         String breach = breach(limit, reading, BigDecimal.ZERO);
         Alarm alarm = state.alarms.ofLimit(limit.getName());
@@ -112,7 +121,7 @@ public final class Excursions {
             }
         } else if (breach == null) {
             open.remove(limit.getName());
-        } else {
+        } else if (isDated || limit.getDelayMs() == 0) {
             open.put(
                     limit.getName(),
                     Excursion.newBuilder()
@@ -124,6 +133,12 @@ public final class Excursions {
                                     + " read " + reading + breach)
                             .build());
         }
+    }
+
+    private static boolean wasHeardInThePause(DeviceState device, Entry reading) {
+        return device.beforeResume != null
+                && device.beforeResume.getSensorsList().stream()
+                        .anyMatch(sensor -> Protos.tuple(sensor.getReading().getTuple()).equals(reading.tuple()));
     }
 
     /** How the reading passes the limits, drawn in by the margin, as the end of a sentence; or null if it does not. */

@@ -82,12 +82,16 @@ final class MendingFacts {
             }
         }
         if (mending.getLiftsAlarmIds()) {
-            state.alarms.startAbove(epoch.number());
-            if (state.factVersion >= RaisedAlarms.LIVES_VERSION) {
-                state.conditions.startAbove(epoch.number());
-            }
+            liftAlarmIds(state, epoch);
         }
         state.epoch = inANewTerm(epoch, epoch, mending.getLogTerm());
+    }
+
+    private static void liftAlarmIds(ShardState state, Epoch floors) {
+        state.alarms.startAbove(floors.number());
+        if (state.factVersion >= RaisedAlarms.LIVES_VERSION) {
+            state.conditions.startAbove(floors.number());
+        }
     }
 
     /** The leader starts afresh after each order, and must not give out its ids again. */
@@ -102,7 +106,7 @@ final class MendingFacts {
                 device.nextNumber = Math.max(device.nextNumber, floors.leastPartNumber());
             }
         }
-        state.alarms.startAbove(floors.number());
+        liftAlarmIds(state, floors);
         state.epoch = inANewTerm(state.epoch, floors, logTerm);
     }
 

@@ -122,10 +122,16 @@ public final class Shelves implements Bags {
 
     /** A sensor's reading, or an output's base value. */
     public @Nullable Value pointValue(String device, String point) {
+        Entry entry = pointEntry(device, point);
+        return entry == null ? null : entry.tuple().get(1);
+    }
+
+    @Nullable
+    Entry pointEntry(String device, String point) {
         Value name = Value.of(point);
         for (Entry entry : entries(device)) {
             if (entry.tuple().get(0).equals(name)) {
-                return entry.tuple().get(1);
+                return entry;
             }
         }
         return null;
