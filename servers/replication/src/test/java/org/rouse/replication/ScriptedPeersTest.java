@@ -118,6 +118,18 @@ class ScriptedPeersTest {
 
     @Test
     void aStreamOfEntriesIsAppliedInBatchesAndAsFarAsItIsKnownToBeCommitted() {
+        // The scripted leader has no process. Without the cut its host would refuse connections, and so show it to be dead.
+        cluster.cut(host, cluster.hosts.get(1));
+
+        assertThat(countsAppliedInTheLast300MsOfAStream()).hasSizeBetween(5, 8);
+    }
+
+    @Test
+    void aStreamIsAppliedEvery25MsByAMemberThatTakesItsLeaderForDead() {
+        assertThat(countsAppliedInTheLast300MsOfAStream()).hasSizeBetween(11, 14);
+    }
+
+    private List<Integer> countsAppliedInTheLast300MsOfAStream() {
         List<Integer> applied = new ArrayList<>();
         for (int count = 2; count <= 100; count++) {
             Append.Builder append = Append.newBuilder()
@@ -129,10 +141,8 @@ class ScriptedPeersTest {
         }
         cluster.run(60 * MS);
 
-        // The last 60 take 300 ms. The scripted leader has no process, so the member takes it for dead and ticks every
-        // 25 ms.
-        assertThat(applied.stream().skip(40).distinct()).hasSizeBetween(11, 14);
         assertThat(host.machine().count).isEqualTo(99);
+        return applied.stream().skip(40).distinct().toList();
     }
 
     @Test

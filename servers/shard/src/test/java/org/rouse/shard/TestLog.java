@@ -1,5 +1,7 @@
 package org.rouse.shard;
 
+import org.rouse.messages.proto.Decision;
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -70,7 +72,13 @@ final class TestLog {
                 next.apply(index + 1L, term - 1, committed.get(index));
             }
             // Each replica tells its host of each decision, and these share one host.
-            campus.decisions.subList(told, campus.decisions.size()).clear();
+            List<Decision> again = campus.decisions.subList(told, campus.decisions.size());
+            assertThat(again)
+                    .as("what the follower makes of the log")
+                    .isEqualTo(campus.decisions.subList(0, told).stream()
+                            .filter(decision -> decision.getTxn().getHome().equals(building))
+                            .toList());
+            again.clear();
         } else if (former != null) {
             next.restore(former.snapshot().get());
         }
