@@ -17,6 +17,7 @@ import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.site.Point;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.HardwareId;
 
 class JoiningTest {
@@ -32,6 +33,28 @@ class JoiningTest {
                 .allSatisfy((second, joins) -> assertThat(joins).isLessThan(15));
         assertThat(cell.all(RecordLine.ColdStart.class)).singleElement().satisfies(dearest -> assertThat(dearest.days())
                 .isLessThan(0.02));
+    }
+
+    @Test
+    void theFirstFrameAfterTheJoinOfAWipedDeviceThatIsBeingSoughtHasItsChallenge() {
+        Installed far = TestCell.device("a0", Point.Role.ACTUATOR, new Link(3, 0), false, Duration.ofSeconds(1));
+        for (long seed = 1; seed <= 5; seed++) {
+            TestCell small = new TestCell(Protocol.WAKE_AWARE, seed, Settings.Radio.DEFAULT, List.of(far));
+            small.fault("a0", Action.WIPE, true);
+            small.command(0, 1, 5);
+            small.clock.advance(SECOND / 5);
+            small.echoes.clear();
+            small.fault("a0", Action.WIPE, false);
+            for (int steps = 0; small.echoes.isEmpty() && steps < 100_000; steps++) {
+                small.frames.clear();
+                small.clock.advance(100);
+            }
+            small.clock.advance(SECOND);
+
+            assertThat(TestCell.itemsOf(small.frames.get(0), "a0", 0))
+                    .as("seed %d", seed)
+                    .hasAtLeastOneElementOfType(Downlink.Challenge.class);
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.rouse.platform.Loop;
 import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.HardwareId;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.WakeAddress;
@@ -38,6 +39,18 @@ class LateReadyTest {
         cell.clock.advance(LATE_US);
 
         assertThat(commandAndHear(frames).committed).isFalse();
+    }
+
+    /** The other tests pass without this, since a gateway also distrusts a stamp that is not proven to be its own. */
+    @Test
+    void aBackupThatStartedSecondsLaterGivesDevicesAClockThatIsHoursApart() {
+        cell.startGateway("backup", behind(cell.clock, LATE_US));
+        int first = clockGivenAfterABoot();
+        cell.shard.front.passCellTo("backup");
+        int second = clockGivenAfterABoot();
+
+        assertThat(Math.floorMod((second - first) * 65_536L, CYCLE_US))
+                .isBetween(3_600 * SECOND, CYCLE_US - 3_600 * SECOND);
     }
 
     @Test
@@ -75,6 +88,18 @@ class LateReadyTest {
         cell.clock.advance(LATE_US);
 
         assertThat(commandAndHear(List.copyOf(cell.withheld)).committed).isFalse();
+    }
+
+    private int clockGivenAfterABoot() {
+        cell.frames.clear();
+        makeBusy();
+        reboot();
+        return cell.frames.stream()
+                .flatMap(frame -> TestCell.itemsOf(frame, "a0", 1).stream())
+                .filter(Downlink.Briefing.class::isInstance)
+                .map(item -> ((Downlink.Briefing) item).clock())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
     }
 
     private void reboot() {

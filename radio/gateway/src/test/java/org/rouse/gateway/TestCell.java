@@ -36,8 +36,11 @@ import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
+import org.rouse.wire.DeviceLink;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.HardwareId;
 import org.rouse.wire.OlderFirmware;
 import org.rouse.wire.WakeAddress;
 
@@ -70,6 +73,7 @@ final class TestCell {
     /** The devices whose firmware speaks the protocol's previous version. */
     final OlderFirmware older = new OlderFirmware(SECRET);
 
+    final List<Frame> frames = new ArrayList<>();
     final List<Long> counters = new ArrayList<>();
 
     int framesSent;
@@ -173,6 +177,15 @@ final class TestCell {
         listeners.forEach(listener -> listener.received(frame, 1));
     }
 
+    /** What a frame from a gateway says to the device, if that has this address. */
+    static List<Downlink> itemsOf(Frame frame, String device, int address) {
+        long id = HardwareId.of(device, 1);
+        return new DeviceLink(id, SECRET.keysOf(id))
+                .open(frame, address)
+                .map(DeviceLink.Received::items)
+                .orElse(List.of());
+    }
+
     void runUntil(BooleanSupplier done, long mostUs) {
         long untilUs = clock.nowUs() + mostUs;
         while (!done.getAsBoolean()) {
@@ -234,6 +247,7 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
+                frames.add(frame);
                 counters.add(frame.counter());
                 sent.add(() -> radio.send(ticket, older.downlink(frame, hardwareIds), hardwareIds));
                 if (unplugged) {

@@ -42,11 +42,14 @@ class LinkTest {
         for (int frames = 0; frames < 200_000; frames++) {
             byte[] noise = new byte[random.nextInt(Frame.MAX_PAYLOAD_BYTES + 1)];
             random.nextBytes(noise);
-            assertThat(device.open(new Frame(1, frames, random.nextInt(), noise), 3)).isEmpty();
+            assertThat(device.open(new Frame(1, frames, random.nextInt(), noise), 3))
+                    .isEmpty();
         }
         assertThat(device.drops().count(Cause.FORGED) + device.drops().count(Cause.MISREAD))
                 .isEqualTo(200_000);
-        assertThat(device.drops().count(Cause.MISREAD)).as("about one in a hundred").isLessThan(2_500);
+        assertThat(device.drops().count(Cause.MISREAD))
+                .as("about one in a hundred")
+                .isLessThan(2_500);
     }
 
     @Test

@@ -118,7 +118,8 @@ class ScriptedPeersTest {
 
     @Test
     void aStreamOfEntriesIsAppliedInBatchesAndAsFarAsItIsKnownToBeCommitted() {
-        // The scripted leader has no process. Without the cut its host would refuse connections, and so show it to be dead.
+        // The scripted leader has no process. Without the cut its host would refuse connections, and so show it to be
+        // dead.
         cluster.cut(host, cluster.hosts.get(1));
 
         assertThat(countsAppliedInTheLast300MsOfAStream()).hasSizeBetween(5, 8);

@@ -162,6 +162,7 @@ class LanguageTest {
         "0, 'put a/fan (\"v\", 10 / ?n)'",
         "0, 'rd b/count (_, ?more); rd a/count (_, ?most); if 10 / ?n > ?more + ?most'",
         "0, 'put a/count (10 / ?n); if ?n > 0'",
+        "0, 'put a/count (10 / ?n); if ?n > 0; put a/fan (\"v\", 1)'",
         "0, 'put a/count (10 / ?n); rd b/count (_, ?least); if ?n > ?least'"
     })
     void soDoesAnyLineThatCannotBeWorkedOutWithIt(String oldest, String lines) {

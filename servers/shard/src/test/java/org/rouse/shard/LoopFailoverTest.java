@@ -88,6 +88,23 @@ class LoopFailoverTest {
         assertCountedApart("; rd b/tokens (_)");
     }
 
+    /** A feed that is sent again has no count, so the rule has to keep its own until its copy shows the commit. */
+    @Test
+    void aRuleThatFillsItsOwnQueueInAnotherBuildingStaysThrottledThoughAFeedIsLost() {
+        TestCampus campus =
+                new TestCampus("rule r; when; rd a/tokens (_); get b/store (?n); do; put b/store (?n + 1); end");
+        campus.submit("put b/store (0)");
+        campus.pass(5_000);
+        long before = turns(campus);
+
+        campus.dropsFeeds = true;
+        campus.pass(1_500);
+        campus.dropsFeeds = false;
+        campus.pass(5_000);
+
+        assertThat(turns(campus) - before).isBetween(3L, 8L);
+    }
+
     /** A change of leader at some of these moments loses the first word of a commit, which has the count. */
     @ParameterizedTest
     @ValueSource(strings = {"a", "a b"})

@@ -58,6 +58,27 @@ class OwedRoomTest {
     }
 
     @Test
+    void aFollowUpIsTriedAgainThoughItsDeviceHasSaidThatItsAllowanceIsSpent() {
+        campus.allowanceUa = 0.05;
+        campus.install();
+        TestGateway gateway = campus.gateway("a");
+        campus.pass(500);
+        gateway.asleep.add("a/fan");
+        assertThat(outcome("put a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)")).isEqualTo(COMMITTED);
+
+        gateway.mute.add("a/lamp");
+        gateway.asleep.clear();
+        campus.pass(900);
+        gateway.vote("a/lamp", Vote.newBuilder().setNumber(2).setAnswer(Vote.Answer.BUDGET));
+        campus.pass(10);
+        assertThat(campus.decisions).extracting(Decision::getReason).contains(Reason.BUDGET);
+        gateway.mute.clear();
+        campus.pass(5_000);
+
+        assertThat(campus.tuples("a/lamp")).containsExactly("(\"v\", 1)");
+    }
+
+    @Test
     void aFollowUpThatHasOftenFailedIsNotHeldBackForTheBattery() {
         campus.allowanceUa = 0.05;
         campus.install();

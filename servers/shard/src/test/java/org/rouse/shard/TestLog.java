@@ -1,14 +1,14 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.Decision;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
 import org.rouse.replication.Replica;
 
 /** A building's shard on a log that commits after a millisecond, and whose leader a test can replace. */

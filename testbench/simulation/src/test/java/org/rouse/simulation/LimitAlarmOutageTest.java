@@ -121,7 +121,10 @@ class LimitAlarmOutageTest {
         shop.restore(backup);
         shop.resume();
 
-        assertThat(alarms(shop)).singleElement().extracting(Alarm::getCount, Alarm::getCauseEnded).containsExactly(1L, false);
+        assertThat(alarms(shop))
+                .singleElement()
+                .extracting(Alarm::getCount, Alarm::getCauseEnded)
+                .containsExactly(1L, false);
     }
 
     @Test

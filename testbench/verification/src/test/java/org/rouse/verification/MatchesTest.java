@@ -81,6 +81,16 @@ class MatchesTest {
 
     @Test
     void aSwapByTheRulesOwnActionsIsNoNewMatch() {
+        assertSecondDoseIsARepeat(Attempt.Doubt.NONE);
+    }
+
+    /** The room is not asked about a firing that owns up to a doubt, so only what the first commit read can tell. */
+    @Test
+    void aSwapByAnOrdinaryRulesOwnActionsIsNoGroundForFiringOnADoubt() {
+        assertSecondDoseIsARepeat(new Attempt.Doubt(true, false, List.of(CO2)));
+    }
+
+    private static void assertSecondDoseIsARepeat(Attempt.Doubt doubt) {
         Story dose = new Story("""
                 rule dose
                 when
@@ -97,6 +107,7 @@ class MatchesTest {
             Entry next = dose.fresh(tuple("n", doses));
             dose.txn(1000 * doses)
                     .rule("dose")
+                    .doubt(doses == 2 ? doubt : Attempt.Doubt.NONE)
                     .rd(TOKENS, count, "(\"n\", < 10)")
                     .get(TOKENS, count)
                     .put(TOKENS, next)

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.leading.Invariants;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.leading.Invariants;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
@@ -424,7 +424,10 @@ final class Round {
     }
 
     private long oldestVoteUs() {
-        return VoteFreshness.oldestUs(tenure.log(), state, nextStep == script.early() && nextStep < script.steps().size());
+        return VoteFreshness.oldestUs(
+                tenure.log(),
+                state,
+                nextStep == script.early() && nextStep < script.steps().size());
     }
 
     /** The log may have become slow while the shard was at rest. */
@@ -457,7 +460,9 @@ final class Round {
                 ops.addAll(own);
                 watched.add(SpreadCommits.watchedWrites(tenure.plan(), own));
             } else {
-                Invariants.check(!share.holds || share.isPrepared(), "every other shard's branch is prepared before the decision");
+                Invariants.check(
+                        !share.holds || share.isPrepared(),
+                        "every other shard's branch is prepared before the decision");
                 ops.addAll(share.progress.getOpsList());
                 watched.add(share.progress.getWatchedWritesList());
             }

@@ -29,6 +29,11 @@ final class RoundStops {
     }
 
     private static Progress stop(Progress.Status status, Reason reason, String bag, String detail) {
-        return Progress.newBuilder().setStatus(status).setReason(reason).setBag(bag).setDetail(detail).build();
+        return Progress.newBuilder()
+                .setStatus(status)
+                .setReason(reason)
+                .setBag(bag)
+                .setDetail(detail)
+                .build();
     }
 }

@@ -1,11 +1,11 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;

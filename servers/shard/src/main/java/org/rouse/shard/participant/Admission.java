@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;

@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -15,6 +14,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.Ops;
@@ -110,7 +110,8 @@ final class BagClaims {
     }
 
     NumberedPart newPart(DeviceSpec device, long number) {
-        Invariants.check(numbered(device.getName(), number) == null, "no two undecided parts of a device share a number");
+        Invariants.check(
+                numbered(device.getName(), number) == null, "no two undecided parts of a device share a number");
         NumberedPart part = new NumberedPart(device, number);
         toChange(device.getName()).parts.add(part);
         return part;

@@ -1,10 +1,10 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.leading.Invariants;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
@@ -59,7 +59,9 @@ final class BranchEndings {
     /** The home committed its predecessors first, though the word of that may have been lost. */
     void commit(Branch branch) {
         Invariants.check(
-                branch.prepared || branch.claims.isEmpty() || branch.txn.getHome().equals(tenure.building()),
+                branch.prepared
+                        || branch.claims.isEmpty()
+                        || branch.txn.getHome().equals(tenure.building()),
                 "another shard's branch that holds anything commits only once it is prepared");
         while (!branch.predecessors.isEmpty()) {
             commit(branch.predecessors.iterator().next());

@@ -1,7 +1,7 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.battery.Spender;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.Tenure;
 
 /** What the end of a branch means for each of its devices: an outcome to tell, and a cost to the battery's ration. */

@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.leading.Invariants;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.Op;
@@ -18,6 +16,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
@@ -222,8 +221,10 @@ public final class Participant {
             return null;
         }
         Invariants.check(branch.end == null, "a branch that has stopped does not commit");
-        Invariants.check(branch.predecessors.isEmpty(), "the home's branch commits after those that it was bound on top of");
-        Invariants.check(branch.hasHeardAllDevices(), "the home's branch commits only after each of its devices has voted");
+        Invariants.check(
+                branch.predecessors.isEmpty(), "the home's branch commits after those that it was bound on top of");
+        Invariants.check(
+                branch.hasHeardAllDevices(), "the home's branch commits only after each of its devices has voted");
         return holdGuard.noted(branch, branch.ops());
     }
 
@@ -369,7 +370,8 @@ public final class Participant {
             return;
         }
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
-            Invariants.check(branch.hasHeardAllDevices(), "a branch is prepared only with the vote of each of its devices");
+            Invariants.check(
+                    branch.hasHeardAllDevices(), "a branch is prepared only with the vote of each of its devices");
             branch.prepared = true;
             branch.promised = true;
             tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));

@@ -1,7 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.tuples.DeviceTupleIds;
-import org.rouse.tuples.Entry;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -18,6 +16,8 @@ import org.rouse.messages.proto.ValueData;
 import org.rouse.shard.proto.Excursion;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Value;
 
 /**
@@ -138,7 +138,8 @@ public final class Excursions {
     private static boolean wasHeardInThePause(DeviceState device, Entry reading) {
         return device.beforeResume != null
                 && device.beforeResume.getSensorsList().stream()
-                        .anyMatch(sensor -> Protos.tuple(sensor.getReading().getTuple()).equals(reading.tuple()));
+                        .anyMatch(sensor ->
+                                Protos.tuple(sensor.getReading().getTuple()).equals(reading.tuple()));
     }
 
     /** How the reading passes the limits, drawn in by the margin, as the end of a sentence; or null if it does not. */

@@ -11,7 +11,12 @@ class RoundStateTest {
     @Test
     void everyWayToACommitLeadsThroughAllStepsAndTheVotes() {
         assertThat(reached(RoundState.PROBING, Set.of())).contains(RoundState.COMMITTED);
-        for (RoundState needed : EnumSet.of(RoundState.MATCHING, RoundState.BINDING_EARLY, RoundState.VOTING, RoundState.BINDING_LATE, RoundState.DECIDING)) {
+        for (RoundState needed : EnumSet.of(
+                RoundState.MATCHING,
+                RoundState.BINDING_EARLY,
+                RoundState.VOTING,
+                RoundState.BINDING_LATE,
+                RoundState.DECIDING)) {
             assertThat(reached(RoundState.PROBING, Set.of(needed))).doesNotContain(RoundState.COMMITTED);
         }
     }

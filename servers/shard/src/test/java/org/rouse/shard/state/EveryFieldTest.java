@@ -49,7 +49,10 @@ class EveryFieldTest {
     void aRenamedDeviceKeepsEveryField() {
         ShardState state = StateImages.restore(
                 plan("a/fan"),
-                StateImage.newBuilder().addDevices(image.getDevices(0)).addBags(image.getBags(0)).build());
+                StateImage.newBuilder()
+                        .addDevices(image.getDevices(0))
+                        .addBags(image.getBags(0))
+                        .build());
 
         state.apply(Fact.newBuilder().setInstalled(plan("a/blower")).build(), new ShardState.Listener() {});
 
@@ -61,7 +64,11 @@ class EveryFieldTest {
     private static BuildingPlan plan(String device) {
         return BuildingPlan.newBuilder()
                 .setBuilding("a")
-                .addDevices(DeviceSpec.newBuilder().setName(device).setHardwareId(7).setCell("a/gw").setAddress(1))
+                .addDevices(DeviceSpec.newBuilder()
+                        .setName(device)
+                        .setHardwareId(7)
+                        .setCell("a/gw")
+                        .setAddress(1))
                 .build();
     }
 
@@ -72,7 +79,8 @@ class EveryFieldTest {
     private static void assertSameFields(Message actual, Message expected) {
         assertThat(expected.getDescriptorForType().getFields().stream()
                         .filter(field -> !actual.getField(field).equals(expected.getField(field)))
-                        .map(field -> field.getName() + " is " + actual.getField(field) + " and not " + expected.getField(field)))
+                        .map(field -> field.getName() + " is " + actual.getField(field) + " and not "
+                                + expected.getField(field)))
                 .isEmpty();
     }
 
@@ -99,9 +107,10 @@ class EveryFieldTest {
             case STRING -> "a/" + counter;
             case BYTE_STRING -> ByteString.copyFromUtf8("a/" + counter);
             case ENUM -> field.getEnumType().getValues().get(1);
-            case MESSAGE -> field.getMessageType().equals(TupleData.getDescriptor())
-                    ? Protos.data(Tuple.point("v", Value.of(counter)))
-                    : fill(message.newBuilderForField(field), depth + 1).build();
+            case MESSAGE ->
+                field.getMessageType().equals(TupleData.getDescriptor())
+                        ? Protos.data(Tuple.point("v", Value.of(counter)))
+                        : fill(message.newBuilderForField(field), depth + 1).build();
         };
     }
 }
