@@ -24,3 +24,28 @@ are lost with their leader, for five sorts of alarm.
 showed that nothing needed it, since a backup has the fired matches and a device's readings outlast its join. Only the wait in the pause itself is left.
 
 [Limits, routes and the shelf](limit-alarms.md) are built on this.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### The life of an alarm
+
+Every alarm is in its building's log, with its id and its acknowledgement. So the status, the console, the webhook and MQTT show the same alarms
+under any leader. **An alarm whose cause lasts stays open.** Acknowledging it marks it, with the token's name and the time. Handling alarms has severities, routes and shelving.
+
+| alarm | id | its cause lasts while | it closes |
+|---|---|---|---|
+| A condition | `b01:c3` | the table below says so | when its cause ends, acknowledged or not |
+| A rule's `alarm` line | `b01:3` | the rule's match stands | when it is acknowledged and its cause has ended, in either order |
+| A limit alarm | `b01:3` | the reading has not returned to normal | the same |
+| `blocked` | `b01:3` | the rule matches and has not committed | the same |
+| `unworkable` | `b01:3` | the rule's `when` cannot be worked out | the same |
+| Any other, and an `alarm` line of a client or of a rule that takes a tuple in `when` | `b01:3` | never: it tells of something that happened | when it is acknowledged |
+
+- A cause that returns calls a person again: a new match takes the mark off its alarm, and a condition that returns has a new id.
+- A leader looks at the causes once a second, and for each status. No rule's cause ends while its building is paused.
+- A new leader has to notice some conditions afresh, and shows each as `unconfirmed` until it has. One that it does not notice clears after 30 s:
+  `protocol`, `outdated`, `halted`, `in-doubt`, `throttled`, `too-slow`, `expiring`, `expired`, `disk-low`, `disk-full`, `history-full` and `mixed-releases`. For `crowded` that is 5 minutes, and for `battery` an hour.
+- A backup has the raised alarms with their marks, and no conditions. A rule that fires again after a restore takes its mark off. A condition belongs to a name, so that of a renamed device opens again, unmarked.
+- Until every coordinator is upgraded, conditions have no id and are not logged, and an alarm whose cause lasts cannot be acknowledged.

@@ -135,3 +135,53 @@ nodes, so it waits for the slow machines. An archive of loaded classes, and hand
 
 A later profile, on other machines, had the same shape. In the 10 s before service, a node's compilers took 10 s of processor time, the snapshots and
 the replay 7 s, handshakes 3 s, its sockets 4 s, and the tunnels most of the rest. No one change gets that to 5 s.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Time-outs
+
+Partners hear from each other every 50 ms, and each measures two things about every link. The **round trip** is the time there and
+back. The **jitter** is three times the longest stall of the last 20 s, and at most 5 s. A stall of over 300 ms counts only if it has
+happened twice on most links, because only then would another leader be no better off. Each member also times its own **syncs**.
+
+| | on a good network | plus |
+|---|---|---|
+| an election, when the leader's machine refuses connections, as after a crash | at once | |
+| an election, when nothing at all comes from the leader's node | 300 ms | jitter beyond 100 ms |
+| an election, when only that group's leader is silent | 400 to 500 ms | jitter |
+| a candidate waits for votes | 200 to 300 ms | a round trip, two syncs and jitter |
+| a leader without a majority steps down after | 600 ms | the same, and 5 s if the jitter is over 400 ms |
+| a member whose loop is held up by one long task keeps its place for | 5 s, while another thread tells the others that it is alive | |
+| a shard's leader whose own thread runs nothing hands over, and logs an error, after | 5 s | |
+
+Each of these waits also grows by how long the two nodes' tasks are waiting for their loops, once that is 100 ms or more.
+
+Members stand for election in turns, and only when a majority has lost the leader too. One that was asked before it noticed the loss answers again when it does. A node goes last if it is slow, or uses a fifth
+more of its processors than most others do. While most nodes are short of processor time, the
+jitter is taken to be 5 s: an election would only add work. All of this uses the monotonic clock, and no commit's safety rests on it.
+
+On Linux 6.15 or later, nodes have TCP send a lost packet again after 5 ms (20 ms on a kernel with slow ticks). Older kernels wait
+200 ms, which matters on a lossy network.
+
+Until its group rests, a leader sends a heartbeat every 100 ms when it has nothing else to send, and a follower learns of a commit from the next message. Large
+entries and snapshots travel in pieces of 256 KB. On a busy node a sync waits about a millisecond for other groups' entries, unless a client or a `safety` rule waits for it.
+
+### Slow nodes
+
+A node gives away all that it leads when it is slow and at least half of the others are not. It logs a warning if it is starved.
+
+| slow means | it leads again |
+|---|---|
+| **Far:** for 1.5 s its shortest round trip is over 15 ms, and three times the others'. | 10 to 13 s after that ends |
+| **Starved:** the tasks on one of its threads mostly wait over 25 ms for 0.7 s, or over 10 ms for 5 s, although that thread runs under 60% of the time and the process uses under 40% of its cores. | about 70 s after that ends; each relapse doubles the rest, up to 16 minutes. If most nodes are resting, after about 15 s. |
+
+No node hands over within 5 s of most being short of processor time. One that starves while it leads nothing counts as slow only until 5 s afterwards.
+
+A follower may look fit only because it has little to do. So for the first 3 s of a leader's starvation, only one whose tasks wait 2 ms or less counts. And a node that has handed over in the last five minutes does not count on another that was starved
+within 15 s of a take-over in that time, unless its own tasks now wait four times as long. When no node can keep up, the buildings then stay where they are.
+What happens in a process's first 30 s does not count, and a node that has since led for 15 s without starving is counted on again.
+
+A node that is behind while it has its processors is only busy, and keeps its leaderships. Placing leaders by load
+relieves it.

@@ -42,3 +42,37 @@ hash lookups do the same work at both sizes and show the same ratio, so most of 
 
 **Bounds.** A bag keeps 12 indexes. A thirteenth shape scans, and replaces the least recently used index only after 64
 scans; plain LRU would let 13 shapes in rotation rebuild an index at every search.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Speed
+
+Bags of more than 16 tuples build an index for each shape of pattern at its first use, and keep up to 12. Above 32,768
+tuples a shard builds it in slices between its other work, which takes 1 to 6 s for a million. Meanwhile transactions
+with that shape take turns to scan the bag. Two tests that are each wide but rarely hold together cost as
+much as the narrower one has tuples. Indexes may take a quarter of the heap, so a coordinator that is full of tuples keeps two to four for each bag.
+
+A client's read takes no index from a rule. Without one it scans the bag in slices, in turn with other readers, and a shape that is read 16 times gets one if there is room.
+Past 32 waiting scans in a building, a read is told to ask again.
+
+Microseconds to find the oldest tuple that fits, with random keys, on one thread of a busy 32-core Xeon with Java 17:
+
+| pattern | 3 tuples | 1,000 | 1,000,000 |
+|---|---|---|---|
+| first field | 0.2 | 0.5 | 0.5 |
+| one value | 0.2 | 0.6 | 3.0 |
+| two values | 0.1 | 0.6 | 3.0 |
+| absent value | 0.3 | 0.5 | 0.6 |
+| narrow range | 0.1 | 1.2 | 9.8 |
+| open range | 0.1 | 1.2 | 8.3 |
+| two ranges | 0.2 | 2.8 | 8.1 |
+
+Parsing a client's five lines takes 7 µs. To measure both:
+
+```
+mvn -q -pl tuple-space/rules -am test-compile
+java -cp tuple-space/tuples/target/classes:tuple-space/tuples/target/test-classes org.rouse.tuples.BagBenchmark
+java -cp tuple-space/tuples/target/classes:tuple-space/rules/target/classes:tuple-space/rules/target/test-classes:$HOME/.m2/repository/org/antlr/antlr4-runtime/4.13.2/antlr4-runtime-4.13.2.jar org.rouse.rules.ParserBenchmark
+```

@@ -32,3 +32,22 @@ buildings, and planned to have the home ask the other shard first. It does that 
 voted" and none with "does not answer": the outage had taken the gateway's radio too, so no try went on the air, and none counted towards silence. Each
 retry locked the rule's live devices for 5 s. Now the shard itself doubts a device that has left two rounds unanswered, and seeks it alone.
 `checks/independent/run --seed 2 --seconds 5 --cells 4 --lasting no-devices` passed 35 of 41 checks before, and 41 after.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### How it works
+
+Each device keeps a **level**, counted in days of its allowance. The level rises by what the device spends on transactions, and falls
+by 0.17 in each hour. It is kept in flash. A device that is ahead of its allowance tells its shard the level, on frames that go anyway.
+
+Rules on readings are not slowed for what events and commands have spent. For those rules the shard takes a low estimate of that off the level, up to 0.7.
+
+| level | what happens |
+|---|---|
+| below 1.62 | Nothing is held back. |
+| 1.62 to 1.8 | After each firing of a rule on readings, the next waits. At the default allowance the wait grows from half a second to 5 minutes, and so settles at what the device can keep up. |
+| from 2.6 | Events and commands end with `budget`, unless they are `manual` or `safety`. They get through as fast as the level falls. |
+| from 2.7 | So do those, unless they came after a quiet minute and have yet to commit. |
+| from 2.75 | The device stops listening for calls. This guards against a gateway gone wrong. Only with a tiny allowance can the last parts that a shard lets through take it this far. It then repeats its last acknowledgements by itself, ever more rarely. |

@@ -34,3 +34,54 @@ A `safety` rule of 16 bags or more now pauses after such a failure as other rule
 - In `storm` on seed 4401 the detector, three hops out, spent **0.45** of a day, where the target is 0.25. It spent 0.14 in the half hour of the dead damper, and 0.31 in the half hour of commits. The worst damper spent 0.22.
   No breaker can lower the cost of work that commits.
 - A resting cell's heartbeats first passed for stalls, and once excused they hid real ones. A probe now keeps the cell brisk.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### After failures
+
+Each rule has a **breaker** at each of its devices. Clients that name the same bags count as one rule. A device cannot tell a read that committed from one that failed,
+so its shard prices each failed round by how long it kept the device locked. That **waste** is paid off at a tenth of a day's allowance in each hour.
+
+The breaker opens when three rounds in a row have failed, whatever the cause, and the device's waste is over 0.04 of a day. The rule then wakes nobody, and **probes** the culprit of its last failure, in whichever building that is:
+
+| the culprit | has recovered when |
+|---|---|
+| A gateway that is down or stands still | its heartbeats have been on time for 2 s. |
+| A gateway or shard that is short of processor time, or a cell too busy for a vote | it has had room for 2 s. `manual` and `safety` do not wait for that. |
+| A silent device | it has been heard, 2 s ago. |
+| A device whose vote came late | it answers a ping within a second. After two slow answers it is pinged every 20 to 80 s. |
+| A rival | no more urgent transaction has used the bag for half a second, and nobody has had to give way there. |
+| A restless reading | it has been steady for 2 s. One that only has to fit a pattern may move inside it. |
+| A late line, such as an `if` on a counter | it can be bound. It is now bound before anybody is woken. |
+| Events that a device has kept through a power cut, against a `none` | the point's `expires_s` has passed since the first refusal. |
+
+The rule is tried as soon as its culprit has recovered. If that round fails too, those times double, up to 7 s.
+Meanwhile each attempt is recorded, with `unreachable`, `nok` or `budget`, and names the culprit. After a commit the rule goes on probing, but does not wait, until the waste is paid off.
+
+The table outranks any probe:
+
+| the probe finds | a round goes |
+|---|---|
+| that the culprit has recovered | at once, while it would leave the waste within 0.14 of a day. Past that, the rule may be one round ahead of its payments. |
+| nothing, as when the deadline is too short | every 5 s, while it would leave the waste within 0.09. Past that, when the last is paid for: at the default allowance, 36 s for a quick round and six minutes for one of 5 s. |
+| that the trouble lasts | when the last is paid for twice, or the waste is down to 0.04. |
+
+Rules that keep failing on one device take turns, and urgent ones go first. A try with half as much time again as any that failed does not wait, and an edited rule starts afresh.
+A smaller allowance lengthens the pings' gaps and the payments in proportion, and `rouse check` warns of it. Breakers and waste are logged once a second while they change, so a new leader goes on from them.
+
+A sensor's offers that serve no part are nobody's attempt, so its gateway books them. They may cost a fortieth of a day's allowance at once,
+which is about a hundred, and as much again in each hour. Each one that is used pays for a few more. Past that the sensor only reports, and a rule that it sets off asks for its vote. While the log is slow, the same goes for votes that a device gives at a wake call.
+
+### Limits
+
+- A sensor's own reports are outside the table, since the room causes them. Once they are a day ahead of the allowance, it reports at most every 2 s.
+  Such a report holds 8 samples. It reports faster while more than that wait, if they are of several points or it has a lock. One point that changes
+  more than about twice a second can fall behind, by up to 40 s or so, and then loses readings.
+  A sensor that a `safety` rule names is exempt: it reports promptly whatever that costs, and its `battery` alarm says how long it will last.
+  Give a restless sensor a `deadband`.
+- A rule can wait for over 10 s after its trouble has ended if nothing but a round could show that, or if false recoveries have used up what may be wasted. At 0.3 µA a few rounds do that, and each then takes from 12 minutes to two hours to pay for.
+- A new leader hears each level again within a few firings. It tries a rule that was waiting out a trouble once more.
+- A gateway that starts or takes over knows nothing of wasted offers, so each device may waste another fortieth of a day on them.
+- When a rule is slowed by a device in another building, it goes on trying every second or two, and each try is recorded as an abort with `budget`. None of them wakes a device.

@@ -10,7 +10,7 @@ late firings for ever. And a device that needed a frame was called again and aga
 **Tried.** Acknowledging after 3 s in place of 3.6 hid some of it, and cost a crowd more listening than its test allows. Pressing devices on every channel collapsed a cell six hops deep whose frames collide:
 seven seeds of eight served 110 to 134 firings of 151, against 150 or more before.
 
-**Fix.** Each of those waits has a bound, [in the manual](../docs/how-it-works/gateway.md#getting-a-vote), unless collisions are already losing frames. On eight seeds of the bug's scenario, with all but the
+**Fix.** Each of those waits has a bound, [in the manual](radio-scheduler.md#getting-a-vote), unless collisions are already losing frames. On eight seeds of the bug's scenario, with all but the
 last two refinements, a part showed `pending` for 3.9 to 4.0 s at most.
 
 A fifth way showed when frames grew longer. Each of a silent device's three tries waited its second, and its frame often came after the device had gone back to sleep. In 24 variants of the third test

@@ -25,4 +25,4 @@ A device that still seems to save is told again.
 
 **Test.** `RestlessPointTest.soDoesOneWhoseSmokeReadingIsItselfRestless`, at 4, 10 and 50 samples a second.
 
-**Cost.** Such a sensor empties its battery sooner, under a `battery` alarm. It needs the new firmware. A rule of lower priority on a restless point is still held back with its sensor, as [the limits](../docs/guide/batteries.md#limits) say.
+**Cost.** Such a sensor empties its battery sooner, under a `battery` alarm. It needs the new firmware. A rule of lower priority on a restless point is still held back with its sensor, as [the limits](../docs/guide/batteries.md#restless-sensors) say.

@@ -77,3 +77,41 @@ until the sensor has caught up, 38 far rooms (rough seed 188) had 55 failed atte
 A firing that waited for its turn lost the vote in its report, and paid for a release, a call and a second vote. Keeping every such offer
 took `shared-fan`'s worst p99 of five seeds to 6.8 s, since an offer lasts a second and its sensor keeps asking meanwhile. Kept only while the queue is no longer than
 the rounds under way, it is 5.9 s.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### When the radio is full
+
+A cell's channel carries only so many votes a second. If every transaction were put to the vote at once, all would run out of time together. So
+the leader starts only as many rounds in a cell as can finish soon, judging by each device's hops and loss, but twelve in any case unless frames collide or calls are slow. The rest wait, and hold nothing.
+A rule's later firings wait behind them too. In a short queue a firing keeps the vote that came with its report.
+
+`safety` transactions never wait. `manual` ones go next, then `normal`, then `comfort`. One that is still waiting a second before its deadline is
+**shed**: a client's request is refused with `overload`, and a firing aborts with `deadline` and is tried again. Either result names the cell.
+
+A gateway that is short of processor time says so. Each level of its strain halves the rounds under way in its cells, down to one at a time, and then
+puts up to 800 ms between them. So it finishes what it has begun, and its useful work levels off. A leader that is short of time itself limits the rounds of all its cells together.
+In either case the newest transaction of a priority goes first, so that those which are served are served promptly.
+
+Some rounds could not finish even on an empty channel. Rouse works that out from the paths that the gateways have seen, and allows for a radio
+whose frames collide or whose wake calls are slow.
+
+| a round of 16 devices or more whose votes in one cell | result |
+|---|---|
+| cannot arrive before the deadline, under any protocol | It aborts at once with `deadline`, and wakes nobody. |
+| come from more sensors than can vote within 1.9 s | The same, whatever the deadline. |
+| are only unlikely to arrive in time | It is tried. If it runs out of time, rounds as large abort at once for the next 30 s. |
+
+The result gives the cause and the cure:
+
+```
+the votes of 600 devices in the cell b01/c01/gw take at least 6.3 s, and the deadline leaves 5.0 s;
+lengthen the deadline, split the transaction, or add a gateway nearer to them
+```
+
+You need not wait for a fire to learn this. The alarm `too-slow` names each `safety` rule that
+is unlikely to meet its deadline, and `crowded` names each cell that needs another gateway. That includes a cell where a round of any priority has just been too wide, unless
+the default deadline would have done. `rouse plan` warns of the same for a site that is not yet applied, and of any other rule of 16 devices or more that is unlikely to commit.
+It refuses a new or changed rule of that size, with exit code 2, if no protocol could gather its votes in time. Three hops out at 20% loss, a vote takes at least 10.5 ms. So one cell's limit there is 181 sensors, or 95 devices for each second of the deadline.

@@ -21,3 +21,23 @@ field to be new. The test on real processes restarts today's release in turn.
 
 Version 1 is read and never written. Rolling from 0.1.0 would have meant two radio protocols in one gateway and every new fact
 behind a switch, for one use.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Figures
+
+From `checks/demo/test_upgrade.py`, with six simulated devices. Five runs, on a 32-core machine whose other work asked for about
+twice its cores:
+
+```sh
+cd checks/demo && ROUSE_0_1_0=/path/to/0.1.0/rouse python3 -m unittest test_upgrade
+```
+
+| upgrade | result |
+|---|---|
+| Five coordinators and two gateways, restarted in turn | None of 925 firings was lost. The median wait was 0.11 to 0.13 s, and the longest of a run 0.62 to 1.10 s. |
+| Five coordinators go to a stand-in for the next release, and one goes back and forth on the way (two runs) | The cluster version held until the last had it, and a site that needed the next version was refused. None of 574 firings was lost, and the longest wait was 1.4 s. |
+| From 0.3.0, five coordinators and two gateways in turn (one run, with `ROUSE_0_3_0`) | None of 365 firings was lost. The median wait was 0.15 s, and the longest 1.65 s. |
+| From 0.1.0, with a lock, a pending part, a hold and an unlogged event | From the stop to the first firing: 4.0 to 8.9 s, with the devices restarted on their new firmware at once. The lock and the pending part were settled by then. |

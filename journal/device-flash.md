@@ -35,3 +35,35 @@ Writing the balance on each turn would double the writes. It rides on records th
 spending, and each boot takes off the 0.4 s that may be missing. Two things were wrong at first. Ignoring a wake call is not free:
 waking costs 2 ms, and calls can come every 14 ms, so a spent device must mask its wake-up receiver. And a device at its overdraft
 limit took a `safety` part on the few microseconds that had refilled, with nothing left to listen for the outcome; it now needs 100 ms.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Limits
+
+| | at most |
+|---|---|
+| tuples of an event or slot point | 64 |
+| locks | 64 |
+| numbers remembered from the floor up | 128 |
+| a sample's value | 88 bytes, or 79 on a radio whose frames hold 97. A longer event is an overflow, and a longer reading counts as none. |
+| a snapshot on the radio | 4,416 bytes |
+| events kept before joining | 16, for 10 s |
+
+The firmware keeps to 8 KiB of RAM. These are the sizes of packed records, as a port to a small chip would keep them; the Java
+objects of the reference are larger.
+
+| share | bytes | |
+|---|---|---|
+| tuples, holds and locks | 4,224 | A tuple takes 11 bytes and its value, an event 5 more, and a lock 20 and its part. When a part of a timed stage began takes 5. Events stop at 3,200, so that there is room to take them. |
+| samples that are not logged yet | 1,280 | Each takes 6 bytes and its value, so about 150 fit. |
+| numbers | 384 | |
+| records that wait for flash | 576 | Past 384 the device takes no frame. |
+| counters and timers | 192 | |
+| the radio link | 1,536 | A part of more than three frames is gathered in the free room of the first share, and goes unanswered if there is none. |
+
+No room is kept for a commit's newer value. So a full device can pass its first share by up to 22 bytes for each lock that is given a longer one.
+
+Flash that 0.1.0 filled to its limits opens whole. Only a full backlog of long strings is larger than its share, by about a tenth,
+and the device takes no new sample until some of it is logged.

@@ -38,3 +38,39 @@ A rule that changes both its name and its lines is a new one, and `plan` lists i
 
 **`holds`.** Putting the difference into the bag suits a list of holidays. But changing `("hours", 0)` to `("hours", 100)` would put a second counter beside the one at 57, and sites rely on `holds` being put once.
 So the edit still changes nothing, and the answer to `apply` says so.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Edits that do harm
+
+`apply` and `rollback` refuse these edits, and `plan` lists them. The flag must name each rule or bag. It may be repeated, and takes a glob; `'*'` is every name, and a template's name is all of its rules.
+
+| the edit | goes ahead with |
+|---|---|
+| A `safety` rule is removed, or gets a lower priority. It may be renamed, so long as it still names all its bags. | `--disarm RULE` |
+| A `safety` rule no longer names a device, as when a glob loses it. | `--disarm RULE` |
+| A radio device that a `safety` rule names gets other points, another gateway or another `hardware_id`. It would take no part until somebody has visited it. | `--disarm RULE` |
+| An interlock is removed. It may be renamed, so long as it names the same devices. | `--disarm NAME` |
+| A store bag is removed or renamed while it has tuples that its `holds` does not give. | `--drop-tuples BAG` |
+| A slot, or an event that never expires, is removed or changes its role or type while it has tuples other than its `initial`. That includes removing its device, or moving it to another building. | `--drop-tuples DEVICE` |
+
+A device does not count if it has never joined, is a `mismatch` already, or is marked out of service. So the edit that matches a device which was installed first needs no flag.
+A `silent` one may be removed or replaced. Other edits of a `safety` rule, such as a new threshold, are taken as meant.
+
+A rollback restores the files, not the tuples. A building that loses tuples to an edit raises the alarm `discarded`.
+
+A commit can fill a bag just after it was looked at. The edit then goes ahead, the building keeps those tuples, and the alarm `kept` says where: a store bag stays under its name,
+and a device's tuples go to a bag such as `b01/kept-7-1`, of version 7. Read and take them as from any bag, or give the site that bag again. A backup has it too.
+A building that has left the site cannot be read until it is back, so give the site that building again before you rely on a backup. Once the bag is empty, it goes with its building's next edit.
+
+Until every coordinator is upgraded nothing can be kept, so even an empty bag needs `--drop-tuples`. A coordinator of 0.3.0 refuses none of these edits.
+This release's `rouse` then refuses them itself, so edit with it, and not through the API.
+
+A disabled rule goes on following its match. When its time is up it fires for a match that began meanwhile and still
+lasts. It shows as an alarm, and it stays disabled through a failover and through edits. The order follows a rule to another home, to a new name if nothing else in it changes, and to the
+new name of its zone if the devices keep their `hardware_id`. If a zone keeps its name and some of its devices, the order stays, and also
+follows an actuator that is swapped into another zone. A template's order covers the rules that it gains, and shortens no order for one of them. `apply` refuses an edit that
+would run a disabled rule in a new building, or that removes one and adds another of its template, which may be the same place.
+While an edit is renaming a rule, `disable` refuses that rule's old name and says so; its template can still be disabled. If the coordinator that makes the edit dies, that can last ten minutes.

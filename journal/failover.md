@@ -108,3 +108,30 @@ handing over or taking back. So nothing was changed. [Three more runs](earlier-d
 
 The changed timing made `ThenTest` fail on its seed. Over 60 seeds, two runs in three waited 1.4 s for a lost
 acknowledgement, and the test had passed by luck. The gateway now asks again at once (`68baafc`); the test is unchanged.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Sessions
+
+| when | the gateway |
+|---|---|
+| always | ignores lower terms |
+| the cell has work | sends the leader a heartbeat every 200 ms |
+| the cell has had no vote or transaction for a second | **rests**: it sends one heartbeat a second, or two if the cell has a backup. The silences below then count from when that was due. |
+| it is the backup, and the cell's own gateway is well | sends one every 5 s until it is called, or every 500 ms if the cell spans buildings |
+| a leader calls, being new or having missed a heartbeat | answers at once. After 270 ms of silence the cell's keeper calls both gateways, and the cell passes to the backup if it alone answers for 90 ms, or at once if the connection has closed. |
+| it has an actuator's `ok` while the transaction still needs another vote from this cell, or an acknowledgement that nothing waits for | keeps it for the next message, 100 ms at most |
+| a commit has a start | turns it into its own time by the leader's stamps, and tells the device the stage's age afresh in each copy. The leader holds such a commit back until the session has had a round trip of under 400 ms, or ten slower ones. |
+| it stands by | notes the hops of the devices that it overhears |
+| the leader is silent for 500 ms | asks every member, each 100 ms at first and each 400 ms in the end |
+| the leader is silent for 3 s | sends nothing on the radio for that shard |
+| a batch is missing, or the term rises | asks for a new roster, and passes up again the samples that the log lacks, with their offers, and asks the outcome of each part that the floor has not passed |
+| a batch comes for a roster that it lacks | says so. Only then, or after 3 s, does the leader send another, so a slow gateway or leader is not flooded with rosters. |
+| the leader is short of processor time | says how many reports wait, and passes one on for each credit: the newest first, and last those that only `comfort` rules read, or none. An offer goes on alone within two seconds, which unlocks its device. A report goes without a credit once it is 20 s old and has waited 3 s, or with any other word of its device. Faults never wait, nor do devices that feed a `safety` rule or an alarm. |
+| the leader or the gateway is short of processor time | sends one heartbeat a second, with all that no transaction waits for, and passes a device's repeat on only every 3 s. It allows the leader 3 s more of silence, and its backup takes over from silence up to a second later. |
+| it is itself short of processor time: two turns of its loop in a row took 50 ms, with all the messages that waited | reports a level of **strain**, by which leaders start fewer rounds. The level rises by up to 14 a second while that lasts, up to 9, and falls by 2 a second. From 25 ms on, no try counts towards a device's silence. Under strain, each turn opens only two frames of a device that is awaited or in a `safety` rule, and one to four of the cell's others. The rest are as good as lost. |
+| it is frozen for most of each moment, as by a quota, and a device has twice gone back to sleep between its calls | sends the outcome right after the next call |
+| it keeps up, and yet has twice in a row learnt of a call's end 60 ms late or more | hands the radio each call together with copies of its devices' outcomes, enough to last until they are awake. So they arrive however long it is then frozen. |
+| a new leader asks a device whose part its floor has ended | sends no release, and queues the prepare as if it were as old as that part |

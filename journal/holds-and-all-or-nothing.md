@@ -72,3 +72,75 @@ All of this begins at cluster version 4. Sooner, a site would have had the waiti
 A `safety` `put` freed the rules that waited for the holds which it ended, and they undid it. [That is mended](bug-waiting-rule-undoes-safety.md).
 
 A hold that comes after a commit takes its output, as it must. Only [an interlock](interlocks.md) keeps dampers and fan together then.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### A hold stops the whole transaction
+
+Somebody holds a lab's fan at 0, and a rule wants the fan at 80 and the dampers open. To commit would open the dampers with the fan off. So a transaction
+that commands an output and changes anything else **waits** while a hold would keep that output at another value. It holds nothing and wakes no
+actuator meanwhile, and at its deadline it aborts with `nok`:
+
+```
+aborted b1.1.7: nok at b1/lab/fan (the output is held at 0 by the manual hold of client:janitor on speed)
+```
+
+A rule keeps trying, and goes ahead at the release if it still matches. A `safety` rule, or one with an `alarm` line, raises `blocked` meanwhile.
+
+| question | answer |
+|---|---|
+| What is a command? | A `put` on an actuator, or a `hold`, in any stage and any building. A `release` asks for no value, so no hold stops it. |
+| What is "anything else"? | Any other `put`, `set`, `get`, `drop`, `hold`, `release` or `alarm`, and any `then`. Lines on the same output do not count, nor does an event that `when` takes. |
+| Which holds count? | For a `put`, all. For a `hold`, those of higher priority. Those that an earlier commit has yet to make after `then` count too. |
+| What if the hold has the commanded value? | It stops nothing. If it has a time, the hold below it counts as well, since the output will fall to that. |
+| What of the transaction's own lines? | A hold that it releases does not count. A `put` on an output that it holds itself only says what that falls back to. |
+| When is a timed hold over? | One of a minute or less counts for a second beyond its end, and for as long as its device may have yet to hear of it. A longer one counts until its device or its shard has ended it. |
+
+A hold that comes after the commit takes the output as always, whatever else that commit changed.
+
+Where a line need not move its output, end it with **`under holds`**. It then sets the base, or takes its place among the holds, and the rest
+goes ahead. One lamp that somebody keeps on should not stop the schedule for forty:
+
+```
+rule night for floor in */floor-*
+when
+  rd clock ("hour", in 22..5)
+do
+  put {floor}/light-* ("level", 0) under holds
+end
+```
+
+`under holds` stands after `for` and `as`, and before `where`. `rouse plan` names the rules that can wait for a hold, and those that end holds.
+`blocked` names the rule and the holder, not the text of the `alarm`. A rule that must raise that text whatever is held needs `under holds` too, or a second rule for the alarm.
+
+### Safety commands
+
+No lesser hold stops or masks a `safety` command. A `safety` `hold` outranks the others, which return when it ends. A `safety` `put` **ends** every `manual`,
+`normal` and `comfort` hold on its output in the same commit, and those that still wait after `then`. If the `put` itself stands after `then`, they end in its follow-up.
+
+The commit has a `release` marked `preempts` for each, so `rouse history OWNER` finds it, and the alarm `hold-ended` names the owner. A rule whose hold was ended
+does not fire again for the same match. Against another `safety` hold, a `safety` `put` is like any other. It keeps nothing for later: a newer `put` or `hold`
+of any priority moves the output again, so use `hold` for a command that must last.
+
+**What was waiting never undoes it.** A lesser firing or request that a hold or an interlock has kept waiting ends if it would give an output another value than a `safety` `put` or `hold`
+that has committed since it began. That is so whichever hold it waited for, and even if the `safety` hold has ended:
+
+```
+aborted b1.1.9: superseded at b1/kitchen/gas (it was kept waiting, and meanwhile the safety rule leak commanded ("open", false) in b1.1.8)
+```
+
+| what waited | result |
+|---|---|
+| A request | It aborts with `nok` and that text, or with `failover` if the leader changes while it waits. |
+| A rule's match | It aborts with `superseded`, and the rule needs a new match, or a new value for a variable that `do` uses. A rule with an `alarm` line raises `missed`. |
+| Events or tuples queued behind that match | They are superseded too, and the first 256 get a record each. They stay in their bags, and the rule takes only newer ones. A token serves the next match. |
+| A stage after `then` | Its transaction committed before the `safety` one, so the plant ends as if the stage had come first: a `safety` `put` supersedes its command, and a `safety` hold puts it off until that ends. |
+
+A match that begins under a `safety` hold is newer than the hold, and goes ahead when that ends.
+
+A device keeps room for a `safety` command, so a hold below `safety` aborts with `nok` once it has too many. That is 100 on any 16 of its outputs.
+A radio device has room for at most 100 in all, and for fewer if it has many points or long values: 40 of the longest string.
+
+The check `whole-in-the-plant` of `rouse verify` judges both of these sections by what each device did.

@@ -43,3 +43,49 @@ census is leaderless, and one failover would stall every door on the campus.
 
 Only the first was found by the shard's own tests. Three were found by reading the code for the model, and the pause
 by the independent check.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Conflicts
+
+Each transaction has a **rank**, which is the time at which its match began or its client asked. Priority gives a head start:
+30 s for `safety`, 10 s for `manual` and 2 s for `normal`. "Older" below means earlier in rank. A retry keeps its rank. A
+transaction that has had to wait for a tuple or a device loses it, so that looking again pushes nobody aside. It has its head start again on news of the
+device. A `safety` one is the first to look, and has its head start again as soon as a look finds that all its lines can be met.
+
+A tuple that comes to a store bag, and meets the lines of a waiting `safety` transaction, is kept from takers of lower priority until that one has come for it, or has been
+found stuck on something else. That lasts 500 ms at most. A bag remembers 16 such waiters at a time, and tries up to 200 tuples for each.
+
+A transaction does not queue behind an older one that it conflicts with. It is **chained** to it: it is bound as if the older
+one will commit, put to the vote at once, and decided after it. So a hundred rooms that command one fan need only a few frames
+to that fan. If the older one lets go, the younger binds again, unless all it wanted of the shared device was to command an actuator, and the older one made or ended no hold there.
+
+- Up to 56 parts can be chained on one device. That limit is halved each time a chain on the device breaks, and grows by one with each commit.
+- Up to 12 firings of a rule that takes events can be under way, if all its `when` lines are in one building. They commit in the order of their events.
+  An abort takes those behind it along. So after one that woke devices the rule runs a single firing, and one more for each commit.
+
+In a store bag the order of the tuples counts too. So two puts conflict unless their tuples are equal or differ in length, and a line conflicts with the
+taker of an older tuple that it would have chosen. Takers of like tokens do not conflict.
+
+A search that gives up an older choice also holds its **dead ends**: the patterns for which it ran out of tuples, or for which a tuple stood in the way of a `none`. A put or a take
+that would open one comes after it. Choices that failed in earlier rounds, as all do before an `else`, are played again before the commit, and their dead ends are held too. If one would now
+go otherwise, the transaction starts its search again. An `else` takes nothing for the lines above its `if`. So where those name a bag again below a `get`, they too are played again, and what they
+find, or find absent, is held in the same way.
+
+An older transaction is chained to a younger one only to command an actuator, and only if the younger has the same priority and
+lacks nothing but votes. Otherwise it waits, and then makes the younger one let go:
+
+| the younger one | lets go after |
+|---|---|
+| has not asked any device yet | 5 ms |
+| has asked devices | 300 ms |
+| is not `safety`, and the older one is | at once |
+
+A slow log adds three of its commits to the first two times, unless the younger one names no device. So no circle of waits can last, and the oldest transaction gets through, unless `safety` writers or a sensor's readings keep undoing its search across buildings.
+
+### Long searches
+
+An `if` may turn down most of the tuples in a large bag. Searches that try over 1,000 tuples take turns, and get at most about half of the leader's
+time. Those of `safety` transactions do not wait. A transaction that has searched one bag in vain then looks only at new tuples, every 100 ms.

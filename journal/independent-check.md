@@ -16,6 +16,109 @@ clients were told. So `checks/independent` was written from the documentation an
 | Which commits must a backup have? | Those that its tuples, or their absence, prove; and all that those took from. | Counting tokens alone misses a command saved without its token. |
 | Do the devices agree with the mirror? | A last transaction reads every tuple of a room, so the devices must vote. | A plain read shows only the mirror. |
 
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### The independent check
+
+`checks/independent/run` starts a real cluster, puts it under load, makes its nodes fail, and records all that clients and devices say.
+It then judges that record against each promise; its list numbers them, and names the check of each. It needs
+Linux and Python 3.10 or later, and `--clocks` needs libfaketime.
+
+```sh
+checks/independent/run                            # about three minutes; the last line is "N passed, N failed"
+checks/independent/run --seed 7 --coordinators 5 --every-fault
+checks/independent/run --long                     # about 15 minutes, with every lasting fault and long outage
+checks/independent/run --drills --clocks          # about 15 minutes, with the drills and wrong clocks
+checks/independent/run --upgrade-from ~/rouse-0.3.0/rouse --mixed
+checks/independent/run --peak --seed 7            # about ten minutes; it needs 16 or more idle cores and 32 GiB
+checks/independent/run --judge DIR/record.jsonl   # judge a kept record again
+cd checks/independent && python3 -m unittest      # good and bad histories for each judge
+```
+
+It writes a site in which every tuple's value is unique, so a value tells who wrote it. Then it goes through these steps.
+
+1. It starts coordinators, gateways and devices as processes, with a relay in each link to a coordinator.
+2. It sets off rules at a steady rate. Some events come in bursts, and some readings change faster than their rule can fire.
+   Some of those go to three actuators, in one building or in three.
+3. Clients move tokens, raise counters, command actuators in stages, hold outputs as several owners, share a sensor's votes and
+   raise alarms. They also race on `none`, send requests that must fail, ask again by key and reuse keys.
+4. An administrator edits the site, reverses the rows of `points.csv`, rolls back, disables rules, replaces devices and takes backups.
+5. Meanwhile **brief faults** strike, several at a time. Nodes are killed, paused, slowed and restarted, links are cut and delayed,
+   and disks are wiped and rolled back. In a **blackout** all coordinators, or all gateways, are killed at once.
+6. The **lasting faults** of the table below follow, one at a time.
+7. It kills a minority of coordinators and a process of gateways, and lets everything settle without them.
+8. It cuts all coordinators' power, asks for every key again, reads every bag, and has every device vouch for its own. It then reads
+   history, health, holds and alarms, and restores the last backup.
+
+Do not change the sources during a run, or restarted nodes will be of another build. The seed picks the requests and the faults. Their timing is real, so no two runs are alike.
+
+| `--lasting` | what happens | `keeps-serving` counts from |
+|---|---|---|
+| `cut` | A leader loses every gateway, and keeps its followers. | 2 s into it |
+| `slow` | A minority of coordinators, with a leader among them, runs for 10 ms in each 100. | 3 s into it |
+| `rolling` | Each coordinator and then each gateway is restarted, by the steps of an upgrade. | its start |
+| `bridge` | Two minorities are cut from each other, and one coordinator reaches both. | 3 s into it |
+| `far` | A round trip between coordinators takes 100 ms. | 3 s into it |
+| `starved` | All coordinators run for 35 ms in each 100. | Only the time bounds apply. |
+| `starved-gateways` | All gateways run for 10 ms in each 100. Both time bounds apply. | 10 s after it, and a quarter of its length |
+| `leave`, `leave-dead` | With five coordinators: the shards go to three replicas, one coordinator (alive or dead) is removed and added again on an empty disk, and they go back to five. | its start |
+| `no-gateways`, `no-coordinators`, `no-majority` | All gateways are dead, all coordinators are dead, or no coordinator reaches another, for 75 s. | 10 s after it, and a quarter of its length for the backlog |
+| `no-devices` | One process of devices is off for 75 s. | 10 s after it |
+
+A run has the first three, for 15 s each. `--long` has all, and 40 s for those of no fixed length, which is longer than either time bound.
+
+With `--clocks`, the date and time of coordinators and gateways are stepped among the brief faults, one node's or all at once, by between
+2 hours back and 40 days ahead. They stay wrong through the lasting faults. Each error is whole hours, so the judge can still tell when a decision was made.
+
+With `--drills`, two more buildings get requests and faults whose right answers these pages spell out. Each answer goes on record beside those that are allowed.
+
+| when | drills |
+|---|---|
+| Again and again, during the brief faults | Requests past each limit, arithmetic, the order of lines, odd keys, lists, bad sites, roles and revoked tokens. A hold in a client's way, timed holds in two buildings, the life of an alarm, clients that race on an interlock, and edits that do harm. |
+| One at a time, under load | A rule under a hold, a `safety` command over those that wait, an interlock kept and broken, a leader deposed at rest, a pump that hears late, a dead device's alarm, a stalled log, a harmful rollback, a dead detector, `rd any`, deadbands, a broken sensor, loops, a device out of service, too wide a round, a spent allowance, a rename and a wipe under a hold, a Modbus drive, a pause, a dead radio, rules on the clock (with `--clocks`), an actuator put back, a changed cell secret, a full radio, failing attempts, an overflow, a new building, a corrupt log, a silent coordinator, and secrets. |
+| After the restore | Resuming, a restore with a dead valve, old disks on all coordinators, a forced recovery, and a flooded building. |
+
+With `--upgrade-from`, the cluster and its devices start on an earlier release and are upgraded under load. The run then goes on as usual, and the promises are
+judged over the whole record. From 0.3.0 the nodes go one at a time, and one process of devices keeps the old firmware.
+With `--mixed`, every other node stays old until the brief faults are over. From 0.1.0 it takes the steps for that release. It cannot start on 0.2.0.
+Three things that 0.1.0 did differently fail no run, if they happened before its processes were stopped:
+
+- It could tell a client a reading that the sensor had already replaced, if no later line used that reading. This broke a promise of 0.1.0.
+  The report counts such readings. One that the sensor never published still fails, and so does any stale reading of a rule.
+- It kept no record of a missed match.
+- Its holds had no owner, so any `release` at their priority ends them.
+
+`--peak` has 14 buildings, 300 cells, 40,000 devices, 11,500 rules, 2,000 firings a second and five coordinators, at the full rate from its first second. It goes on until
+every kind of brief fault has struck, blackouts included. It puts 50 gateways on each thread, which
+leaves little to spare; `--gateways-a-process 25` spreads them further.
+
+After a failure the check keeps the record, logs and disks, and prints the entries that prove each violation. It also prints how long
+the simulated hardware took to sample each reading. If that is far above 20 ms, the machine was too busy to keep time.
+A promise for which the run ended without evidence is reported as not judged, and fails the run too.
+
+### What it does not see
+
+- Jamming, slow disks, lost packets between nodes and torn writes. `kill -9` leaves the page cache, so a
+  missing sync passes too. The simulation covers those.
+- What a device has spent. It judges only whether a `budget` had a cause, and `rouse verify` reads the meters.
+- Holds by rules, the stop of later stages behind a dropped hold, summer time, and a replacement unit that joins. A drill tries a few cases of its kind, and not all that faults could make of them.
+- A commit that is decided while a bag is being listed, which happens only if the cluster never settled. The listing may show it or not.
+- Which match a failed attempt was for. `no-silent-miss` counts them, and demands one after the start of each lost match.
+- When a rule's part shows `applied`. It sees that for clients' parts only.
+- Whether a leader began from a snapshot, and so keeps fewer outcomes. `stream-complete` fails any gap with under 4,096 after it,
+  which is more than is promised.
+- An event that its device never published.
+- An event that is taken less than 3 s after it has expired. The check allows for the rule's deadline and for late timers.
+- The order of the stream's outcomes, and of a rule's takes from a store bag.
+- A key's answer after more than the length of the run.
+- The moment of a decision is the coordinator's word. Device lines carry no time, so each counts from when it was read.
+- Lock lines name no transaction, so the oldest lock is taken to end first, and a span ends at a boot.
+- A kill may fall between a device's flash write and its line. One device's missing lines are excused for each kill.
+- After a kill, devices count as away until their process keeps time again. A device's own timer may be 2 s late.
+- A `none` that overlaps both the `put` and the `get` of a tuple is not placed in the order.
+
 ## What it found
 
 No safety violation in any run. The first nine, of up to 28 cells, found two faults of progress:

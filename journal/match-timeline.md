@@ -49,3 +49,41 @@ so it gets a heartbeat. Firing after 5 s there would repeat matches for a fault 
 The package did not shrink: it went from 4,792 lines to about 5,800. The evaluators that went were 1,084 lines, but asking, and saying who was unheard, are new.
 A restore's unknown health still keeps a rule from its timeline (`RestoreWait`) instead of being a step. That class only reads the trigger's one search.
 A line that more than 16 tuples fit keeps only whether the whole rule matched, so for it the order of arrival still counts.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Matches in doubt
+
+Devices speak only of changes, so one that is dead looks like one that has nothing new. Sometimes nobody can tell whether there was one match
+or two. A `safety` rule then fires, and its outcome has `may_be_repeat`. Any other rule does not fire, and gets a `missed` attempt with
+`may_have_missed`. Both name the silent devices in `unheard`.
+
+| what happens | result |
+|---|---|
+| A match has fired, a second detector comes to fit, and the first does not answer | A `safety` rule fires at once if the first is already `silent`, and otherwise after 5 s, plus two wake periods for one with no wake-up receiver. If the second one's reading was itself held up, the wait is 4 s or 55 s. Another rule fires only if the first is later heard to have cleared in between. |
+| A match has fired, and its sensor loses power or readings and then fits again | As above, within 2 s. |
+| A match ends without a commit, and another of its devices does not answer or was without power | Any rule gets `may_have_missed`. |
+| The rule is edited or removed while its other devices are still being asked | The same, at once. `unheard` names only the devices that are known to be out of reach. |
+| Every round trip to a gateway has so far taken over a second, so a reading may be that much older than its date | Timers count from the date. If only an earlier time would have made a match, or made one last long enough, the rule gets `may_have_missed`. If it would have made a break between two detectors, the first counts as not answering. |
+| The shard no longer knows what a line showed | Any rule gets `may_have_missed`. It keeps the last 64 changes of each line, and forgets them if all its members were down. No clock that can be trusted counts such an outage, so a match whose timer was running, and which ends before that runs out, is in doubt too. So is whatever a rule passed over by falling behind another building. |
+
+**One limit remains.** A detector that is cut off may keep a match up while the others clear and fit again. The shard hears the same if
+that detector is dead or saw nothing, so the rule fires again. A rule asks the other detectors whenever a fired match ends, and says `may_be_repeat` if
+one has not answered yet. A `safety` rule wakes them for that, and another waits for their windows. Both raise `repeat` when the late readings
+come. Where each firing must count, write one rule for each device: `for device d in */*/detector`.
+
+### Retries
+
+After an abort a rule pauses, for a random time between half the figure below and all of it. The figure starts at 40 ms
+and doubles with each failure of the same match. A new match, or the next event, starts afresh.
+
+| the attempt | longest pause | |
+|---|---|---|
+| woke no device | 2 s | News of the bag to blame ends it at once. |
+| was refused by a device | 60 s | News of that device cuts it to 6 s at most. |
+| failed otherwise | 6 s | It is at least half as long as the attempt took, except for `safety` rules. |
+
+So a rule is tried again within 6 s of the end of whatever stopped it. Only one that has kept waking devices in vain waits longer, to
+spare their batteries.

@@ -45,3 +45,31 @@ at once. Each fix was compiled onto that release alone:
 
 The cause was the chain. A deadline passed somewhere in its 56 parts several times a second, and all behind it were released and
 prepared again, so the channel never had room for the vote at its head.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Missed matches
+
+A match can be over before its rule gets to act. Smoke comes and goes while the gateway is down, a badge is older than its
+`expires_s` when it arrives, another rule takes the token first, or the rule is disabled, resting, or edited so that it no longer matches. Such a match
+is recorded as an attempt that aborted with `missed`, and shows wherever other outcomes do. Each event that expires at the
+head of a rule's queue is a match of its own. A `when for` match counts if all its lines held for its time, by the sensors' own clocks.
+
+After an outage each device's samples come in a bunch, so a rule on several bags is judged by when its readings and events were taken. If smoke
+and a running hood overlapped for a second or more, that is a missed match even if the shard never held both readings at once.
+If they were apart it is none, even if the shard did. A record is never taken back, so the shard first asks the rule's other devices what they showed.
+That takes a wake period and 10 s at most.
+
+A sensor has room for 64 to about 150 readings that are not logged yet. If it passes over later ones, their matches cannot be recorded: it raises
+the alarm `overflow`, and `when for` timers on it start again.
+
+Four kinds of alarm wait for a person:
+
+| kind | raised when |
+|---|---|
+| `blocked` | A `safety` rule has been due for a second and cannot commit: an attempt has failed, or it waits for a device, a tuple, an `if` or a hold, it is disabled, or its building is paused. The text names the cause. Devices that are merely slow to vote raise none. A rule of any priority with an `alarm` line raises it while it waits for a hold. |
+| `missed` | A match ends without a commit, or may have, and its rule is `safety` or has an `alarm` line. Or a `safety` match is on an event that a pause is going to drop. |
+| `repeat` | Late readings show that one match has committed twice. |
+| `unworkable` | A rule's `when` divides by zero or passes the limit of one search. The rule also aborts with `nok`, at most once a second. Or there is no room for the copy of a bag that it reads in another building. |

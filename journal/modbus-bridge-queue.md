@@ -27,3 +27,16 @@ In the reproduction, on real processes, the fan now stops. The dead meter took 3
 
 A `safety` write can still wait one time-out for a dead unit's request that is already on the line. A host that serves many units at once is now asked by one connection unless the site says more.
 A bridge that waits longer for a unit than the gateway does can still make a sound unit miss an answer, until the dead ones are known.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Units that share a bridge
+
+All the units of one host and port share one queue, and `modbus_connections` connections.
+
+- The readings and writes of a `safety` transaction go first, then those of other transactions, and then routine readings.
+- A unit that has missed three answers in a row is dead. It gets an eighth of the line's time, two or three share a quarter, and more share three eighths. With the default
+  time-out, up to four dead units are each asked about every 8 to 12 s. Those that a transaction needs go first, and those that have long been dead go last.
+- A request to a dead unit still holds the line for its time-out, which a `safety` write may have to wait for. Set `modbus_timeout_s` a little above the time for which the bridge waits for a unit.

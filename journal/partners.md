@@ -18,3 +18,19 @@ have changed since that node last asked, less the fields that change all the tim
 - A heartbeat has its directory's version, so each change of the directory would have changed all 1,000 for all 1,000. The hub leaves that out but for its own.
 - A new hub has heard nobody yet. So its silence about a node unsays nothing that the last hub said, which stands for 3 s.
 - A node that starts empty knows only the founders, who may be gone. The hub calls those that it misses, eight at a beat.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Who talks to whom
+
+A coordinator's **partners** are those of its site, and those with which it holds a group. In a cluster of up to nine, or one that still has a node of 0.3.0, all are partners.
+
+| between | goes | so a death shows in `rouse status` after |
+|---|---|---|
+| partners | a heartbeat every 300 ms, which says what the node leads and how fit it is | 1.5 s, or 2 s in a cluster of over nine |
+| any node and the catalog's leader | the same heartbeat. The answer has only what has changed among all the others. | 2 s; 3 s if the catalog's leader cannot be reached either |
+| others | a transaction's own messages. A node that needs a building and knows of no leader also asks its members for their heartbeats, for 5 s. | |
+
+So only the catalog's leader has work that grows with the number of coordinators, and requests find their buildings without it.

@@ -32,3 +32,46 @@ simply win. A changed range can also be a changed unit, and then 0.7 means somet
 **What the seeded simulation found.** With edits of rows under load it failed 13 of 1,200 seeds at first. None was a wrong action. In some the
 record claimed that the shard had seen samples which it had passed over. In others a device was installed back as it had been before it had
 written anything, and so rightly remembered what the record said it had lost.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### When a device and the site differ
+
+A device is installed with its points and settings, and tells its shard what they are when it joins or boots. Either the site or the
+device may be changed first, and `rouse plan` lists the devices that an edit leaves to be installed again. If a `safety` rule names one, changing the site first needs `--disarm`.
+
+| they differ in | until they agree again |
+|---|---|
+| the points' names, roles, types, `min`, `max` or `expires_s` | The device takes no part: transactions on it abort with `nok`, and its samples are passed over. Its health is `mismatch`, which is an alarm. Its outputs stay where they are. |
+| `wake_period_s`, `on_demand`, `allowance_ua` or `deadband` | The device works on by its own settings, with the alarm `settings`. |
+
+A device that is installed with other points, another order or other keys joins again, and is given its actuators, slots and holds
+by name. It loses the events that no rule has taken. A command or hold that is outside a new `min` or `max` becomes the nearest value within them, with the alarm `range`.
+
+So does a device whose points, `gateway` or `hardware_id` the site changes and then changes back, or one of whose actuators gets its first `initial`. A join also ends holds of a minute or less and those on `momentary` points.
+So `apply` and `rollback` refuse a change of those, or a first `initial`, while it has such a hold or an event that never expires, unless given `--abandon-holds`.
+
+If an actuator's row or its whole device is removed and then put back, as by `rouse rollback`, the actuator keeps its last command and does not go
+to `initial`. Holds and slots that were removed are not kept, and nor is the command of a row that was removed before cluster version 3.
+
+### Renaming and removing a device
+
+To rename a device, give it a `hardware_id`. Without one, a new name is a new device, which needs new keys.
+
+| the edit | its bag, holds, pending parts and health |
+|---|---|
+| A unit gets a name that is new to its building, in any cell. | go with it |
+| A name gets other hardware, even that of a device which the same edit removes or gives another unit. | stay with the name, as for any new unit |
+| Names shift along a row of units, or are swapped. | go with each unit. Moved hardware would give the same rows, so this is refused while a name that is passed on has a hold; rename that device to a new name first. A rule that has fired for a name does not fire again for the unit that takes it. |
+| A unit gets a name in another building. | stay behind. It starts from its `initial` values, or takes over the name's state if the name was there. |
+
+A unit that stays in its cell is served by its new building only once the old one has let it go, and has the alarm `handover` until then.
+
+`apply` refuses to remove a device, or to give wired equipment to another gateway, while it has a part that stays pending for 5 s.
+Wired equipment must also be rid of its timed holds, since its gateway times them. With
+`--abandon-holds` a removed device's part is `dropped`.
+
+Transactions on a device, point or bag that an edit changes are stopped and tried again under the new site. One that another building may already have committed is
+waited for, so `apply` does not answer while that building has no leader.

@@ -33,3 +33,48 @@ Three runs of the full peak on 32 cores shared with other work (load average 45 
 
 The load differed between them, so they do not rank the options. No safety check failed. Leaders lost their majorities
 dozens of times. In a fourth such run, the gateways' and devices' compilers took three cores while devices joined.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Playing a scenario
+
+```sh
+./rouse generate campus-peak campus --cells 21 --load 0.1 --seconds 20
+./rouse run campus --out record             # add --protocol textbook to compare
+```
+
+The runner makes credentials, starts the processes, applies the site and waits until every device has joined, which
+takes about a minute for full cells. That is time 0. It then plays the scenario, lets it settle, merges
+the record, checks it and prints a summary. The exit code is 1 if a promise was broken or a process died unplanned.
+
+| In the `--out` folder | |
+|---|---|
+| the record and `report.json` | replace those of any earlier run |
+| `logs/` | one file for each process |
+| `parts/` | what each process recorded; kept only if the run fails |
+| `rouse-*/` | the run's credentials, logs on disk and flash; deleted when it ends. Meanwhile `--credentials` with its `credentials/` leads any command to the run. The `--out` disk is the one measured. |
+
+- **Processes.** Each cell's devices and each gateway get a process while there are cores for them, and beyond that
+  neighbours share. From 1,000 devices on there are only a few, with a thread for every 75 cells. A gateway that
+  a fault stops always has its own. `ROUSE_NODE_JAVA_OPTS` adds JVM options to all, and `ROUSE_COORDINATOR_JAVA_OPTS`
+  to coordinators. `benchmarks/scenario` plays a scenario, and prints what each kind of process cost.
+  With `ROUSE_GATEWAYS_A_THREAD=150`, gateways and simulated cells take about a third less processor time, and have little left for a surge.
+- **Time.** All processes read the machine's monotonic clock with one offset. If anything reads the `clock` bag, time 0
+  waits so that it falls on the scenario's `start`.
+- **Size.** If the summary's `hardware lag` is above 5 ms, the machine was too small or too busy, and the figures mean
+  little. `rouse sim` needs one core for any size.
+- **Nothing is left behind,** even if the runner is killed with `kill -9`. It needs `sh` for that.
+
+| Fault | Is |
+|---|---|
+| `kill` | SIGKILL, and a new process afterwards. Unsynced writes survive it; `rouse sim` loses them. |
+| `pause` | SIGSTOP, then SIGCONT |
+| `isolate` | The node drops every message to and from other nodes. Its HTTP API still answers. |
+| `cut` | The coordinator drops every message to and from gateways. |
+| `cut` of a line | Every coordinator drops the messages that would cross it. The HTTP APIs on both sides still answer. |
+| `slow` | SIGSTOP and SIGCONT let the process run for 10 ms in each 100. |
+| `slow-disk` | The disk's thread waits 400 ms after each sync. |
+| `wipe`, `rollback` | SIGKILL, and its files deleted or put back as they were at the end of the warm-up |
+| `jam`, and faults of devices | done by the simulated hardware, in the flash files where it applies |

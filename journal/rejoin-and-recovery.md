@@ -45,3 +45,45 @@ seed showed it; `ClusterTest` now scripts it.
 Waiting until every voter has the new directory needs no log entry, but a voter can lose it again with its disk. So the leader
 logs the directory's version as a **fence** before it reports, and a leader below the fence changes no members. It costs one entry for
 each version of the directory during a move.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Founding, and disks of another cluster
+
+An empty disk cannot tell a new cluster from a lost one, so a node asks the others first.
+
+| to | a node needs |
+|---|---|
+| found a cluster | Word from one more than half of the coordinators in its cluster file (all of three, four of five), and none that has a cluster. If the file lists coordinator-1, that must be among them: it may be a lone node that the others are to join. If it is one of five and gone for good, take it out of the file and give `--replicas 5`. |
+| found a shard | A recovery's worth of its first members, and a directory in which it has never had a leader. If only a bare majority of them is up, and their logs are empty, those found it, and the rest join. Its first commit is a recovery, and needs as many. If one of three dies before that, or its disk hangs, the other two go on once the catalog has noted the founding, unless one of them has restarted since. |
+| lead a group of one | Word from most of the coordinators in its cluster file, and none with a newer log or directory. Its disk may be from before the group grew. A forced group does not wait for the dead. |
+
+Each of these also listens for 0.4 s after its start. What has been founded is only ever joined. If every copy of a shard is lost, it waits until it is
+forced, and is then empty and paused.
+
+A cluster draws an identity at its founding, which ends every message between its coordinators. A node with the disk of another cluster, such as the one
+that a restore replaced, counts as down. While the others outnumber its own kind it also **stands apart**: it answers no gateway, tells clients why, and
+changes nothing on its disk. Start it again with an empty one. A cluster that 0.1.0 or 0.2.0 founded draws its identity once all its coordinators are up on a later release.
+
+A disk from before that names no cluster, so it is known by a **mark**: the time at which its site was applied, or a random number if it has no copy of the catalog.
+The upgrade lists the marks of all its coordinators, and of the sites that it keeps. Any other such disk stands apart, even an old copy of the cluster's own that has
+no catalog or too old a site. Until the version has risen, nothing tells two clusters apart.
+
+A node's directory may be too old to list those who have the present one. So after a start, or 5 s without the catalog's leader, it takes a newer directory
+from any coordinator with a good certificate, except one that it knows to have been removed.
+
+### Forcing recovery
+
+If the missing members will never return, start replacements under the same names with empty disks. Failing that, start all
+the survivors, one of them with `--force-recovery`. Make sure first that the others are not still serving behind a partition.
+
+After 15 s that node watches the groups that it holds for 3 s. It forces each that no node led meanwhile, and whose members that are up are too few
+to elect a leader; its log says why it left any other. The survivor with the newest log becomes the only voter, in a term above all earlier ones,
+and **entries that only the others held are lost**. Members that are added again drop their logs and history, and copy its own.
+
+| forced | then |
+|---|---|
+| A shard | It is paused in a new epoch until `rouse resume`, through any restart. It is given the site in force if it had missed that. If the catalog was forced too, wipe any device that was added, moved or replaced in versions that both lost. |
+| The catalog | It takes tokens, certificates and members from the newest directory of any node that is up. The site's version jumps by 1,000, and has the last files that the survivor had. Buildings keep what they run until the next `apply`, which goes to all of them: apply the newest files that you have. That first asks every building for its devices' addresses and units, so each needs a leader on this release. Until then `rouse plan`, `backup` and `replace` are refused if any building runs newer files. |

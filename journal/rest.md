@@ -52,3 +52,17 @@ In the first 10 s of a restart, the compilers take a third of the processor time
 - It told a restarted member the time. Old entries from a live leader had passed for that.
 
 **Wrong guess.** That a time-out may simply add the lag. One that began behind a replay of seconds outlasted it, and some buildings had leaders 3 s after the rest. It is now drawn again when the lag has halved. That was not measured at the peak.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### At rest
+
+A group with nothing to do **rests**. Its leader's next heartbeat offers that, each follower agrees, and then no member has a timer or sends anything. Instead each node sends
+each partner one small beat every 100 ms, for all the groups that they share. The members wake when a node's beats stop, or show that it has restarted or that one of its loops hangs.
+A proposal is sent at once, and waits for no waking. A leader that was deposed in its sleep can commit nothing, so it can give no wrong answer.
+
+A shard's leader goes through its duties every 50 ms while it has work. After its last event it does so ever more rarely, and in the end every 10 s. So an alarm that no event
+causes, such as one for a filling disk, reaches the log up to 10 s late, unless somebody asks for the status. The leader logs the time each second only while something is being timed.
+At rest it logs the turn of the clock, once a minute, and when its watched devices were heard, at most once a second. A node syncs its folder every 3 s to find out if its disk hangs. Its gateways' sessions rest too.

@@ -149,7 +149,7 @@ It ran at `6b94889c`:
 ./rouse soak --from 1050001 --seeds 50000 --threads 10
 ```
 
-That is 100,000 seeds, of which 2,439 were [rough](../docs/how-it-works/testing.md#rough-seeds). **109 failed**: 101 rough seeds and 8 others.
+That is 100,000 seeds, of which 2,439 were [rough](#rough-seeds). **109 failed**: 101 rough seeds and 8 others.
 Except where the tables say so, the failing seeds were played again at `18b70337`. No sweep has run at that commit.
 
 These are the failing seeds that are not rough:
@@ -159,7 +159,7 @@ These are the failing seeds that are not rough:
 | `no-progress` | 1009280, 1014834, 1065072, 1085903 | With wake calls of 50 ms over a poor path, the gateway called a device without end and never sent it a frame. | Pass. Mended in `2ffdd62b`, and held by `SchedulerTest`. |
 | `action-bound` | 1003957 | A device without a wake-up receiver said when its window opens, and that frame came 3 s late. The gateway aimed wrong, and after a jam the device acted 0.7 s past its bound. | Passes. `18b70337` ignores such a frame if a later one has overtaken it (`DeliveryTest`). One that nothing overtakes still misleads. |
 | `battery-bound` | 1058700 | A sensor with an allowance of 0.1 µA held an offer through an outage and three power cuts. It listened until its own limit stopped it, and spent 26,161 µC where 26,160 are allowed. | Still fails. |
-| `no-match-forgotten` | 1028749 | A rule failed four times on a device with an allowance of 0.3 µA, and was [paced](../docs/guide/batteries.md#how-it-works) as designed. The check sees only the two attempts that locked the device, so it expects no pacing. | Still fails. The check's estimate is at fault. |
+| `no-match-forgotten` | 1028749 | A rule failed four times on a device with an allowance of 0.3 µA, and was [paced](battery-ration.md#how-it-works) as designed. The check sees only the two attempts that locked the device, so it expects no pacing. | Still fails. The check's estimate is at fault. |
 | `starved` | 1098440 | A rule kept running out of time long after the last fault. Not traced. | Still fails. |
 
 Every rough seed that failed has far links, or else six hops (`deep`) on a channel where frames collide. At `18b70337`, 17 of them pass and 81 still fail.
@@ -191,3 +191,160 @@ The rough seeds were not traced one by one. This much is known:
 - `read-all` and `crowded-alarm` need the votes of a crowd of far devices in one cell within one deadline. Nearly all those seeds still fail.
 - The two rough `battery-bound` seeds spend up to a quarter more than they may. The cause is not known.
 - In the `crash` seed no program crashed. One of 247 devices did not join within two minutes, so the run never started. The cause is not known.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Seeded simulation
+
+```sh
+./rouse soak --from 1 --seeds 10000 --threads 8   # prints each failing seed; exits with 1 if there is one
+./rouse soak --from 4711 --out /tmp/seed          # plays one seed, and writes its scenario, record and report
+```
+
+A seed picks a whole small campus and what goes wrong in it. The real coordinators, Raft, gateways and firmware then play
+it on a virtual clock, and the record goes through every check. The same seed
+gives the same record at the same commit. `SoakTest` runs the first 400 in the build. Ten threads of a busy 32-core
+machine play 10 to 30 seeds a second.
+
+| the seed picks | from |
+|---|---|
+| Site | 1 to 3 buildings, 1 to 3 cells that span them, backups, and 4 to 10 devices with points of every role. Some have no wake-up receiver, and some an allowance that lasts seconds. |
+| Rules | Random lines on any building's bags; token pairs; opposed lock orders; up to 70 rules on one counter; rules that fight; `when for`, priorities and deadlines. |
+| Traffic | For 3 to 12 s: lone and chattering samples, broken probes, floods of events, and client requests, some with a key sent again. |
+| Radio | Up to 3 hops at 20% loss, bursts, slow wake calls, repeats and reordering. On one seed in four frames collide, half the time with hidden pairs. One seed in five uses the textbook protocol. |
+| Cluster | 3 or 5 members, sometimes with a spare node. Two seeds in three shrink snapshots and log segments to a few kilobytes. |
+| Scenario faults | Every kind that `scenario.yaml` has, for 1 ms to 90 s; and a gateway that never returns. |
+| Other faults | Lost and slow messages; messages between shards that are repeated, held up or reordered; partitions of some pairs or one way, slow and full disks, failed syncs, flipped bits, and clocks that jump by up to a day. Every kill is a power cut that may tear a write. One seed in seven starves some coordinators or gateways of processor time. |
+| Operators' work | Site edits (rules changed, rows sorted, points and devices added and removed, devices installed again in another order), disks replaced in turn, hand-overs, and a coordinator removed and added again. |
+
+Each seed draws only some kinds of fault, so that none drowns the others. Most strike within 300 ms of a sample, or when
+a rule locks or is decided. No seed loses more disks than a shard survives: it has one node that may lose its disk at any
+time, or loses them one by one as each has rejoined, or touches only a minority.
+
+### The last sweep
+
+It ran at `f941fe7f`, for 0.3.0:
+
+```sh
+./rouse soak --from 9600001 --seeds 12000 --threads 10 --skip-rough
+```
+
+**Three of these 12,000 seeds failed.** None lost, doubled or half applied a commit. A sweep of about 25,000 from 9500001, at `e08dbed0`, failed nine, of which three have been mended.
+Each has a file `journal/bug-NAME.md`, which says whether it is still open.
+
+| seeds | check | name |
+|---|---|---|
+| 9602577, 9605893 | `no-match-forgotten` | `rule-is-not-tried-after-the-faults` |
+| 9604515 | `no-progress` | `device-is-not-reached-after-a-jam`, since mended |
+| 9516792, 9524297 | `no-progress` | `budget-refuses-after-the-faults` |
+| 9504444 | `battery-bound` | `tiny-allowance-is-overrun` |
+| 9512267 | `shown-in-time` | `applied-shown-late` |
+
+At `95a32ad4`, 24 of 400 rough seeds from 9200001 failed, all on checks of progress or batteries: `slow-recovery` (16), `shown-in-time` (4, which hold now), `starved` (2), `battery-bound` and `no-bag-blocked`.
+They were not traced one by one. In an earlier sweep, at `b2131551`, every rough seed that failed had far links, or six hops on a channel where frames collide, and two had locks of 34 and 44 s.
+
+At `95a32ad4` too, 300 seeds each of the fault search's modes `deposed` and `storm` held.
+
+### Progress
+
+After the last fault, a client sends every device and every store bag a transaction that it can meet. The seed fails unless:
+
+- one such probe of each commits, unless it is for a device whose battery account is empty;
+- every key has an outcome;
+- no rule's attempts in the last minute, three or more, all ran out of time, or found a device unreachable whose account is not empty;
+- nor did they all end with `budget` on a device that has spent under a tenth of a day's allowance by its meter (`held-back`);
+- no node has stopped itself, except after a fault of its own disk.
+
+The calm first lasts 2 s. If a probe has failed by then, or a lock, a pending part or a firing that could commit has
+waited for 1.5 s, the seed is played again with 12 s of calm, and then with 120 s, which outlasts every time bound. Every
+hundredth seed gets the 120 s at once.
+
+### Rough seeds
+
+Every 41st seed is rough. It plays one of the rough scenarios in one or two cells: up to 200 dampers in a cell, a rule that
+reads or commands every room, a device that all rules share, a burst of changes, a power cut, or an outage of up to 15 minutes. The seed picks the size and the
+radio. Two in five have far links, and one in four has a channel on which frames collide.
+
+```sh
+./rouse soak --rough --seeds 200     # only rough seeds; each takes a few seconds
+./rouse soak --skip-rough            # all but the rough seeds
+```
+
+Every check must pass, the two time bounds among them. Each expected firing must also be served within 10 s, counted from the end of any
+fault, or within 30 s where one moment brings work for the whole cell. A later reading may stand in for an earlier one. A rule on readings has five minutes more if one
+of its devices has spent its ration by the time of the change, going by the hardware's last meter reading. Such a trial goes on until its last change is due. A rule with `at most every` must commit at least once.
+
+### Rooms
+
+```sh
+./rouse soak --rooms --seeds 5000          # prints the story of each failing seed
+./rouse soak --rooms --from 77 --out /tmp/room
+```
+
+These seeds try when rules fire and what they record. Each plays a minute or two of one room, with up to three rules, and then a calm in which every late reading
+arrives. `RoomsTest` runs the first 200 in the build, or `-Drouse.rooms.seeds=N`. The generator is `org.rouse.simulation.rooms`.
+
+| the seed picks | from |
+|---|---|
+| Rules | `rd`, `rd any`, `or`, `none`, `get` and `if` on three sensors, a button and two store bags, in one building or two. Variables, `when for`, `at most every`, and every priority. |
+| The room | Changes 6 s apart or at any time, broken probes, and flicker beyond a sensor's memory. |
+| Faults | Jams, power cuts, wipes and dead devices. Outages of gateways, leaders and all coordinators, and wrong dates. |
+| An operator | Pauses a building, edits the site or the rule, or disables the rule. |
+
+A seed must pass every check, which judge it by the room's truth. Each match that nothing hindered must
+also commit, so a shard that only keeps records fails. `RoomTruthTest` tries the checks themselves on legal and illegal histories.
+
+### Sites
+
+```sh
+./rouse soak --sites --seeds 1000
+```
+
+Each seed plays a minute of two sites, a clinic and three data centres. It cuts lines and whole sites' power, kills gateways, and kills, pauses, isolates, wipes or rolls back one room in each place.
+Rules and clients put at other sites, and in one seed of four some clients lock `across sites`. Every check must pass, and but for those locks a line excuses nothing at a site. Each firing must also be served within 5 s, unless its own site or gateway could not serve in the 20 s before.
+`SiteSoakTest` runs the first 24 in the build, or `-Drouse.sites.seeds=N`. The generator is `org.rouse.simulation.sites`.
+
+### Extending it
+
+The generator is the package `org.rouse.simulation.soak`.
+
+| to try | add to |
+|---|---|
+| a kind of line | a list in `Phrases` |
+| a kind of rule | `Rulebook.FAMILIES` |
+| a rough scenario | `RoughWorkload`, with its largest size in `RoughTrial` |
+| a column of the site | `Premises` |
+| a fault | `FaultPlan` if a scenario can name it, else `Mischief` or `Upkeep` |
+
+Any change to it gives old seeds new meanings. So a seed that found a bug is kept as a small scenario, as in `WaitingTest`
+and `NoWakeReceiverTest`, and not as a number.
+
+### Limits
+
+- Rough seeds have no faults but their own. The others have no site of more than ten devices, no strings on devices, no `clock` that ticks a match on or off, and no run in which a key expires.
+- An edit adds and removes only rules, points and devices that the checked rules do not name, and renames nothing. Other seeded tests cover the rest.
+- The written scenario lacks the last two rows of faults, so replay a seed with `rouse soak`, not `rouse sim`.
+
+`WideCommitFailoverTest` covers one large case: a leader and a gateway die for good while over 300 devices hold one
+rule's locks, before the decision and just after it, with 3 and with 5 members.
+
+### Other seeded tests
+
+All run in the build, on the virtual clock.
+
+| test | draws | more seeds |
+|---|---|---|
+| `FaultSearchTest` | Faults at single messages and log appends of small, contended workloads. | `rouse fault-search` |
+| `RandomLinesTest` | Valid lines with reused names, `none`, `drop`, `if`, `else` and `then`, against a plain interpreter. | |
+| `SeededLifeTest` | Growing and shrinking, wipes, old disks, restores and forced recoveries. It has no devices. | `-Dlives.count=N` |
+| `KeysOnDiskTest` | New and repeated keys under power cuts, empty and old disks, slow syncs and loss. No key may run twice or change its answer. | `-Drouse.keys.seeds=N` |
+| `EditsUnderFaultsTest` | Renames, swaps, moves, new keys, narrowed ranges and removals of devices in use, one on Modbus, under faults. It checks outputs against answers, and that no nonce seals two frames. | `-Drouse.edits.seeds=N` |
+| `EditsUnderRulesTest` | Such edits under rules, holds and `then` stages, while a coordinator and a device fail. | `-Drouse.edits.seeds=N` |
+| `SeededStartsTest` | Stages with timed holds in two buildings, on a radio that delays frames, with jams, power cuts, pauses and failovers at the commit. | `-Drouse.starts.seeds=N` |
+| `SeededInterlocksTest` | Interlocks under random puts, holds, timed holds and stages, with sleeping devices, faults and an edit. | `-Drouse.interlocks.seeds=N` |
+| `SeededSequencesTest` | Aggregates, loops, settings and rules that only watch, under faults, against a model of the last outputs. | `-Drouse.sequences.seeds=N` |
+| `InterlockJudgeTest` | Small plants and transactions, against a model that tries every order of moves. | |
+| `DailyRuleTest` | Clock rules, summer time, setbacks and failovers. | `-Drouse.daily.seeds=N` |
+| `SkippedReadingsTest` | Rooms in which no report gets a credit, so that readings wait and are merged. | `-Drouse.rooms.seeds=N` |

@@ -52,3 +52,30 @@ pins only after that has changed. p99 of `shared-fan` in `rouse sim`, seeds 1301
 | the sensor locks the very value, and then the actuators vote | 5.1 | 6.2 |
 | **both** | 5.1 | 5.5 |
 | both, with offers kept and twice the rounds under way | 5.6 | 6.5 |
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Values that go to actuators
+
+```
+rule follow
+when
+  rd b01/roof/light ("lux", ?x > 0)
+do
+  put b01/*/blind ("position", min(?x / 500, 100))
+end
+```
+
+The light may change faster than a hundred blinds can vote. The sensor and the blinds are asked together, for the value that the
+leader knows. If that changes meanwhile, the sensor pins its new reading: it holds back later ones that still fit. The firing
+commits with the value that was vouched for, and the rule fires again with the newest.
+
+The value may be at most 2 s out of date. If the blinds take longer to vote, the sensor pins its newest reading again. The blinds' votes
+stand throughout, and the commit brings them the newer value. That works where a device's part is one `put` or `hold` of a number or truth value in its range, and
+no later transaction has read it. Otherwise the round starts again with the sensor voting first, and if it is outrun twice, the firing aborts with `nok` and says so.
+The round also starts again if a transaction of higher priority needs the new reading.
+
+This is for a variable that one `rd` of `when` takes from a sensor that it names, and that only `put` and `hold` lines on devices use. A new value still stops the firing if
+the variable also feeds an `if`, another pattern or a store bag, if `do` names a bag of `when`, or if a client sent the lines.

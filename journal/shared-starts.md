@@ -69,3 +69,60 @@ That left the worse case silent. An output keeps its position without power, so 
 | **The device reports the end, and a boot or a join before that report raises `apart`** | Chosen. It costs one report for each such hold, and covers a wipe, long holds and a wired gateway's outage. |
 
 A part that is still unacknowledged at the boot may have been applied before it or be applied after it. Only the device knows, so it names the holds that it finds in flash. Without that, a cut in a hold's first second or so was missed, early or late.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Timed holds
+
+`hold … for 5s` lasts for up to 7 days. The device times it, so it needs no message to end. A board cannot tell how long it was
+without power, so what happens then depends on the length.
+
+| what happens | no time | a minute or less | longer |
+|---|---|---|---|
+| The gateway or the coordinators die | stays | ends on time | ends on time |
+| The device loses power | stays | ends when power returns | goes on, and the shard ends it on time |
+| Both | stays | ends when power returns | goes on for at most what flash says is left |
+| The device is wiped or replaced | comes back with its snapshot | is gone | comes back, and the shard ends it on time |
+
+Both the device and the shard count a long hold's time, and the first to reach the end ends it. The device then reports that. The shard
+uses a transaction whose rule shows as `(end of hold)`. Unless it has a shared start, the device counts from when it got the hold, and writes down what is left after each twentieth of
+the time, and at least every 5 minutes. The shard counts from when it hears that the device has it.
+
+The lists count a hold of a minute or less from its commit, or from when the device reports that it began, if that may be half a second later or more.
+
+Neither looks at the date and time, so no wrong clock can shorten a hold. The price is that neither counts a time in which it had no power.
+If the device and all of its shard's coordinators were off during one hold, it lasts longer: by the shard's outage at most.
+
+### Holds that stand together
+
+```
+do
+  hold {skid}/valve ("open", true) for 10s
+  hold {skid}/pump ("on", true) for 10s
+end
+```
+
+Timed holds that one stage puts on several outputs count from one **start**, however late each device hears. Each then means "hold until the start plus
+my time". If the pump hears 4 s late, it runs for 6 s and stops with its valve. The start is the decision. For a stage after `then` it is when the stages before it were
+known to be over, so the time that its devices take to wake and vote counts too. The ends lie within a second of each other, in any buildings, where no round trip takes over a second.
+
+| the stage has | a part that comes late | if it comes after the hold's end |
+|---|---|---|
+| timed holds on several outputs | holds for the time that is left | It moves nothing, shows as `dropped`, raises the alarm `dropped` and stops later stages. Its owner's earlier hold on that output ends, and the part's other lines are carried out. |
+| a timed hold on one output | holds for its whole time, so no door pulse is lost | |
+| a timed hold, and a `put` or a `hold` with no time on another output | applies that command | It is `applied` all the same. The part's `apart`, `rouse why` and the alarm `apart` say that the two never stood together. Later stages go on. |
+
+A command with no time still stands when the hold has ended, and `rouse check` warns of each rule that has both in one stage. Hold both for the same time if they must end together.
+An output keeps its position while its device has no power, and a hold of a minute or less ends when the power returns. The other outputs do not follow it. So the alarm `apart` is raised
+if the device is back over a second after the end, or over a second before that of such a brief hold. It says "may", since nobody can tell when the power went. The same goes for a wiped device and for wired equipment whose gateway was down. To stop one output when another has stopped, let a rule read a sensor.
+
+In these cases a device cannot know the start. The alarm `apart` then says "may" if it acknowledged over a second after the start.
+
+| case | holds with a shared start |
+|---|---|
+| All of a shard's coordinators lose power while the part is pending | One of a minute or less counts as over, and is `dropped`. A longer one can last longer by the outage. |
+| The firmware speaks version 3 of the radio protocol | It counts from when it hears. The shard ends one of over a minute on time, and drops a part whose holds are all over before it is acknowledged. |
+
+The check `held-together` of `rouse verify` judges this on the outputs.

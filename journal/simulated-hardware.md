@@ -46,3 +46,69 @@ and the port, which outlives the power cut, remembers.
 Joining takes an unknown time, but the `clock` bag must show `start` at time 0. Making the wall clock jump there would
 disturb running `when for` timers, and a fixed allowance would waste idle time on each of many tiny seeds. A scenario
 that reads `clock` is therefore started twice: once to measure the joining, and then that much earlier.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Data channel
+
+A cell has one IEEE 802.15.4 channel for both directions. It carries one transmission at a time, first come first served.
+
+| | |
+|---|---|
+| Payload | At most 106 bytes. The 27 bytes around it hold the source, a 48-bit counter and a 4-byte tag. |
+| Airtime | `1.3 ms + (27 + payload) × 32 µs` for each hop. The 1.3 ms stands for channel access and collisions. |
+| Relays | Each hop joins the back of the queue, so other frames can come between a frame's hops. |
+| Waiting | A frame whose waits, over all its hops, would pass 250 ms is dropped. A sender whose first hop is dropped learns of it after the full 250 ms. |
+| Loss | Each hop drops the frame with the device's `loss`. Nobody is told. A lost uplink frame takes no further hops. |
+| Many addressees | The frame takes every hop to the farthest, even if all have lost it. Each addressee gets it at its own last hop and loses it alone. Other devices never receive it. |
+| Receiving | The device must listen for all of the last hop, by request or in a window, and not send during it. |
+| Gateways | The primary and the backup hear the same uplink frames, with their hop counts. They do not hear each other. |
+| `burst` | Each path alternates between 2% and 90% loss a hop. A bad spell lasts `burst` on average, and the mean stays at `loss`. All of a path's hops, both directions and its wake calls share the state. A `loss` of at most 2% or at least 90% has no bursts. |
+| `duplicate` | This share of arrivals is repeated one airtime later. |
+| `reorder` | This share of arrivals, copies included, comes up to 5 s late, evenly spread. The device must be listening then. Late and repeated copies take no channel time. |
+
+### Wake channel
+
+Only gateways send on it, one call at a time, with the same 250 ms limit. A call takes 12 ms (or `wake_call`) plus 2 ms
+for each of up to 8 addresses: a device, a group or the whole cell. Every addressee hears it when the whole call ends,
+and is not told which address was its own. It misses a call as often as it loses a frame over its whole path.
+
+A device with `on_demand` set to `no` hears no calls. The receiver holds four groups and forgets them in a power cut.
+Firmware may mask it, and then misses every call.
+
+### A device
+
+| | |
+|---|---|
+| Windows | It listens for 1% of its wake period, once a period. The phase counts from power-on, so a power cut moves it. |
+| Clock | Uptime only, with a fixed drift of up to ±50 ppm. |
+| Waking | 2 ms, for a sample, an event, a wake call, a timer, an override or power-on. None if it is awake or in a window. |
+| Awake | While it wakes, listens, writes flash, or has frames that wait or are on their first hop. Only listening lets it receive. Firmware's own code takes no time. |
+| Flash | 32 KiB. Writes run one at a time, at 1 ms for each 32 bytes begun. |
+| Power cut | RAM, queued frames and queued writes are lost. Of the write in progress, earlier 32-byte chunks have landed and later ones have not. The present chunk is whole, cut short or garbled. |
+| Without power | Outputs stay where they are. Events are lost. A sensor's change is seen at boot. |
+| Energy | 6 mA for all awake time outside the windows, counted from time 0. Overlapping reasons are charged once. |
+
+The board does not measure RAM. Firmware keeps to 8 KiB by its own limits on locks and samples.
+
+### What it records
+
+The hardware writes `sample`, `boot`, `off` and `wipe` lines, energy and final bags. Firmware reports the rest on a
+debug port that costs no time. An `act` that drove no output stops the run, and a move that no transaction claims is
+recorded as an `act` without one. The share of charge that is `unavoidable` is firmware's own claim, capped at the
+measured total.
+
+### In real time
+
+Each cell keeps an agenda of its own. A step's time is when it was due, so a late timer does not stretch the airtime of
+the next frame. How late steps ran is the report's `hardware_lag_ms`.
+
+A cell's flash is one sparse, memory-mapped file, which survives `kill -9`. The room, output positions and energy
+counters are in the process's memory. After a restart, firmware drives its outputs back to what its bag holds.
+
+Gateways, and devices that run alone in a process, reach a cell by UDP. Those datagrams stand for the wire to a radio
+chip and are not authenticated, so keep them on loopback or a test network. The frames inside are sealed as on the air.
+A gateway's radio reports how long each of its frames and calls took by its own clock, so that a delay on that wire is not
+taken for a busy channel.

@@ -40,3 +40,44 @@ The command exits with 1 on both sides, since a revocation that has succeeded mu
 
 With the line down, `apply` of a move out of the site exited with 0 and said that the site had all it needed, since a move changes no plan. The status then called the data centres
 out of reach, from within them, since it went by where the building was to be. It also said that the loss of a room at the site would stop nothing. All three are mended.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### A data centre, two lines and a machine at each site
+
+Three data centres and four sites have three coordinators each, with 16 cells and about 110 firings a second. All the faults come at once, and last for 30 of the 60 s.
+
+```sh
+./rouse generate health-system-failover bad-day --cells 16 --sites 4 --seed 7     # or health-system, for a calm day
+./rouse sim bad-day --out record
+```
+
+| p99 of the wait, simulated | calm | with the faults | lost |
+|---|---|---|---|
+| `hospital-01` | 216 ms | 220 ms | its line and a machine |
+| `hospital-02` | 233 ms | 227 ms | a machine |
+| `hospital-03` | 151 ms | 150 ms | a machine |
+| `hospital-04` | 165 ms | 165 ms | its line and a machine |
+| The clinics, 40 ms from their leaders | 267 ms | 272 ms | a data centre |
+
+Each is one run, and both served all 6,478 firings. The one with faults **failed one check**: a part showed `pending` for 6.5 s after its device had acted.
+
+On real processes, **only one of three pairs of runs kept every site within the target of 10%.** They were alternated on a 32-core AMD EPYC virtual machine, with `rouse run` and `--seed 31 --seconds 40`.
+The calm runs are of `20e347ad` and the others of `bcea0db8`. Each served all 4,313 firings and passed every check. The host was busiest in the first pair, and quietest in the third.
+
+| p99 of the wait, ms | calm | with the faults |
+|---|---|---|
+| `hospital-01` | 267, 285, 267 | **323**, 309, 281 |
+| `hospital-02` | 248, 277, 258 | **301**, 250, 248 |
+| `hospital-03` | 254, 246, 254 | **294**, **286**, 247 |
+| `hospital-04` | 209, 211, 208 | **253**, 200, 201 |
+| The clinics | 321, 308, 299 | 397, 395, 358 |
+
+In a smaller real run, a site's three coordinators were killed with its line down. It committed again 5.5 s after they were started, and lost no event.
+
+### A site alone for 96 hours
+
+`benchmarks/site-alone` simulates that, with a power cut of the site halfway. All 49,355 badges were counted, and every check passed.
+The 34,536 puts that had waited were added up at the head office within 3.4 s of the line's return. The virtual clock charges nothing for processor time.

@@ -23,3 +23,21 @@ formats, damage). None was misread and none crashed. The refusals were cells wit
 
 **A hole that the design left.** Unknown columns are labels, so `bakup` would have silently removed every backup
 gateway. A label close to a missing column's name now gets a warning. It is not a mistake, because `main` is a fair label.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Size
+
+A site's files may take 256 MiB and expand to 5 million bags, rules and lines, of 256 MiB together. At most 10,000 mistakes are listed.
+`apply` also refuses a site that the heap of the catalog's leader could not hold. It reckons 40 bytes for each character of a table and 100 for each of a
+rules file, and for what they expand to, 400 for each line and 16 for each byte. So give all coordinators the same heap.
+The API takes at most 100,000 files, and less text on a heap under 2 GiB.
+
+Reading and checking, in a fresh JVM on a busy 32-core Xeon, not counting the JVM's start:
+
+| devices | rules | time |
+|---|---|---|
+| 40,000 | 6,014 | 1.1 to 1.6 s |
+| 400,000 | 60,140 | 4.0 to 6.2 s |

@@ -22,3 +22,26 @@ So a break is never in doubt, and the newest reading fires without a flag.
 
 **Checks.** `true-summaries` is new. `no-silent-miss` lets the matches that reach into a summary share a record that names its sensor, and `honest-doubt` counts a skipped sensor as unheard. `SummaryChecksTest` has legal and illegal records, and
 `SkippedReadingsTest` plays random rooms with no credits.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Skipped readings
+
+A leader that is short of processor time leaves reports at their gateways. While a reading waits there, the same sensor's next one replaces it. The log then has the newest reading and a
+**summary** of the others: how many they were, when the first was taken, and their least and greatest values. The building gets the alarm `skipped`.
+
+| by the summary, a line | result |
+|---|---|
+| held, or failed, for all the skipped readings | The rule goes on as if it had seen them. Its timer runs on. |
+| failed for one, and may have held for another | Its match has ended, and a newest reading that fits fires it again. If the other lines and its `when for` leave room for a match in that time, the rule gets one `missed` attempt with `may_have_missed`, which stands for all such matches. |
+
+Every reading is logged of a device that:
+
+- has a limit alarm, an event, an actuator or a slot, or whose readings are strings;
+- feeds a `safety` rule or a rule with an `alarm` line, directly or through other rules;
+- feeds a rule that changes a bag of another building, or a bag that another building's `when` reads;
+- is read in a `when` for which two values cannot tell enough: with `or` or `rd any`, with a variable that another `when` line uses, with `!=` on a number or a range that wraps, or with a `none` of a number or a range.
+
+Only readings that follow each other are merged, so a device that reports two points in turn has none skipped. A sensor that has voted on a skipped reading is asked afresh, and the other devices' votes stand.

@@ -65,3 +65,134 @@ about 8 GB; that was not run.
 
 The made-up record's author forgot that a rule fires when it is installed. `no-match-forgotten` reported eight wards
 that had stayed vacant from time 0, which was right.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### The record
+
+Times are milliseconds from time 0. A tuple's `id` is its bag, `#` and a number. `row` counts the data rows of
+`stimuli.csv` from 1.
+
+| file | a line is |
+|---|---|
+| `devices.jsonl` | What a device did, told by the device or its hardware: `t`, `device`, `event`, and the fields below. |
+| `transactions.jsonl` | An attempt: `txn`, `rule` or `key`, `begun`, `decided`, `outcome`, `reason`, the `bag` to blame, and a commit's `ops` (`op`, `bag`, `tuple`, `id`, `pattern`, `number`; `priority`, `owner` and `lasts` of a hold, and `preempts` of a release that a `safety` `put` brought; `stage` after `then`). An attempt in doubt has `may_be_repeat` or `may_have_missed`, and `unheard`. A follow-up has `follows` and `stage` in place of `rule`. |
+| `answers.jsonl` | What a client saw: `key`, `sent`, `answered`, `outcome`, `reason`, `txn`. The outcome may also be `error` or `unanswered`. |
+| `bags.jsonl` | A bag at the end, from its shard or from the device's flash. |
+| `energy.csv` | `device,extra_awake_ms,extra_uc,allowance_uc_a_day,wake_calls,frames_sent,nv_writes,unavoidable_uc,nv_bytes,earlier_uc`. The last is what transactions had cost before time 0. |
+| `faults.jsonl` | A fault as it struck or `healed`, for each node or device that it hit. `rouse soak --rooms` adds a building's `pause`, and a rule's `edit` or `disable`. |
+| `extras.jsonl` | Earlier energy readings, each cell's wake calls a second and dearest start, timer lag, what the nodes used, clock uncertainty, disagreeing replicas, acknowledged alarms, stale votes, summaries of skipped readings, and when parts showed `applied` and samples became readable. |
+| `run.json` | The format's version, `mode`, `protocol`, `seed` and `end`. |
+| `scenario/` | A copy of the scenario. |
+
+| `event` | fields | means |
+|---|---|---|
+| `sample` | `row`, `tuple` | The room changed. |
+| `publish`, `expire` | `row`, `tuple`, `id` | A sample entered the bag; an event left it untaken. |
+| `lock`, `unlock` | `txn`, `number` | `number` is the part's. One transaction can lock a device under several. |
+| `offer`, `retract` | `number` | A lock that came with a reading or a wake call and that no transaction used, and its end. The time bound applies to it too. |
+| `act`, `add`, `take` | `txn`, `number`, `tuple`, `id` | A part was applied. An `act` without `txn` is a move that no part claimed. |
+| `hold`, `release`, `lapse`, `drop` | `txn`, `number`, `tuple`, `id` | A hold began, was released, ran out (no `txn`), or came after its end. An `act` follows if something else now drives the output. |
+| `base` | `txn`, `number`, `tuple`, `id` | A `put` was applied under a hold, so the output stayed. |
+| `boot`, `off`, `wipe` | | |
+| `restore` | `floor`, `held` | A blank device took its snapshot, which settles its parts below `floor`. |
+
+Each process first writes a raw part under `parts/`. The merge gives device lines their `txn`, keeps one copy of what
+several replicas wrote, takes the earliest time that any applied a decision as `decided`, and drops a torn last line.
+A part may state its clock's offset and uncertainty. To check a run on several machines, gather their parts under
+`parts/`: `rouse verify` merges them if there is no `run.json` yet.
+
+### The report
+
+`report.json` gives lengths of time as `count`, `p50`, `p99`, `p999` and `max`, by nearest rank. `null` is endless.
+
+| field | is |
+|---|---|
+| `committed`, `aborted`, `refused`, `failures` | Attempts by outcome, and failed ones by reason. |
+| `expected`, `served` | The firings that `expects` names after the warm-up, and those committed and fully applied. A commit serves an expected row that it read or took. Failing that, it serves the latest earlier reading, if the sensors have met the rule's lines ever since. |
+| `wait_ms` | From the row to its firing's last `act` (its decision, without an actuator), less any `when for`. Unserved is endless. |
+| `wait_ms_by_site` | The same by the site that keeps the rule, where there are sites. The data centres have the empty name. |
+| `wait_ms_by_rule`, `worst_cell`, `worst_5s` | The same by rule name up to its `:`, and for the cell, and the five seconds, whose rows have the highest p99. |
+| `within_1s` | The share of `expected` that waited at most 1,000 ms. |
+| `over_time` | For each `interval_s`: attempts `committed` and `failed`, rows `expected`, and how many of those were `within_1s`. |
+| `node_faults` | For each of the first 100 faults of a coordinator or gateway, the rows from 1 s before it to 4 s after. Those that it hit use a building with one of the `new_leaders`, or the gateway's cell: `hit_wait_ms`, `unserved`, and the `last_act_ms` of their backlog. The rest have `other_wait_ms`, and `other_calm_wait_ms` away from faults. Also the `locks` held and their `last_unlock_ms`; for a gateway, `backup_acts_ms`, `joins` and `most_calls_a_second`. Moments count from the fault. |
+| `half_applied_ms` | From the first to the last `act` of a transaction with two or more. |
+| `wait_ms_histogram`, `half_applied_ms_histogram` | Pairs of a length, rounded up to three digits, and a count, for pooling runs. |
+| `lock_ms` | From `lock` to `unlock`, for locks that met no outage. |
+| `stale_ms` | How long a `sample` had contradicted an `rd` when it committed. |
+| `applied_lag_ms`, `sample_lag_ms` | From a part's last change until it showed `applied`, and from a sample until it could be read. Both end when the leader of the device's shard has committed the fact. |
+| `awaited_applied_lag_ms` | `applied_lag_ms` of only the parts that somebody waits for: those of clients, of `safety` rules, and before a `then` |
+| `extra_uc_a_firing`, `unavoidable_uc_a_firing` | All extra charge for each commit from time 0 on, when the meters start, and the part of it spent on samples, joining and waiting for outcomes. |
+| `worst_device_days`, `worst_device` | The largest `extra_uc / allowance_uc_a_day`. |
+| `cold_start_days` | The same for what a device spent before time 0: on joining, and on the rules that fire at installation. |
+| `battery_years`, `flash_years` | `worst` and `median`, if the run's average load went on for ever, with 2,400 mAh and 10,000 erase cycles. |
+| `hardware_lag_ms` | How late the simulated hardware ran its timers. With a p99 above 5 ms the machine was too small. |
+| `usage` | From `rouse run` alone: the `firings` committed between `from_ms` and `to_ms`, and what `coordinators` and `gateways` used then: `cores`, `processor_us_a_firing`, `wakeups_a_firing`, `preemptions_a_firing`, `read_write_calls_a_firing` and `allocated_bytes_a_firing`. A count that the system does not keep is left out. |
+| `checks`, `violations` | The number of violations of each check, and its first 20 with the `lines` that prove them. |
+
+### The checks
+
+| check | demands |
+|---|---|
+| `all-or-nothing` | Every part of a commit is applied, or settled by a snapshot. One may be pending at the end only while its bound runs. |
+| `whole-transaction` | A commit has an op for each line of its rule or request, with the values that the lines work out. Of alternatives it read one, and it ran `else` only for a false `if`. |
+| `exactly-once` | A device does what its part says once, and nothing else. |
+| `commit-order` | An actuator carries out commands in the order of their commits. |
+| `nothing-before-commit`, `nothing-after-abort` | A device changes only after a commit that asks for it. |
+| `no-tuple-taken-twice` | No tuple is taken by two commits or leaves a device twice, and no event becomes two tuples. |
+| `locked-at-decision` | Each device held its lock at the decision, unless it had been wiped. |
+| `valid-at-decision` | Each `rd`, `get` and `none` held at the decision. Readings and events are judged by what the device had published. |
+| `fresh-votes` | No sample had contradicted an `rd` for over 2 s at its commit. If the log stalled, the 2 s count up to the proposal, and the cluster must have reported a `stale-vote` of at least that age. In simulation only a fault of coordinators may stall it. |
+| `serial-order` | What commits put, read, took and replaced allows one order, in which those decided before another began come first. |
+| `final-bags` | Final bags and snapshots hold what the commits and the room left. |
+| `once-a-match` | Between two commits of a rule its match ended, or a value that `do` uses changed. Otherwise the second says `may_be_repeat`. Below `safety` that is allowed only after a break that the shard saw. |
+| `match-timing` | A rule takes events in order. A `when for` fires only once its lines have held in the room for that long, and counts no time without power. `at most every` waits its time too. |
+| `no-match-forgotten` | A match that could commit is tried within 30 s, plus its `when for`. After an outage or a failed attempt it has 60 s more. Tuples that a `safety` command has superseded are owed nothing, but newer ones are. |
+| `no-silent-miss` | A match whose readings were logged in the end, and an event that fitted a rule and expired, has a commit or another attempt of its own on record. If it did not commit, and the rule is `safety` or has an `alarm` line, a `missed` alarm is open or was acknowledged. `blocked` will do if the match ended while a sensor was blind. Matches that reach into a summary may share a `may_have_missed` that names its sensor. |
+| `no-false-miss` | Each `missed` attempt without `may_have_missed` has a match of its own that really was, lasted its time, had ended, and never committed. |
+| `honest-doubt` | Each bag in `unheard` is one that the rule reads, and something really kept it from being heard. A rule "may have missed" only what the other bags allow. A `repeat` alarm has a match that did commit twice. |
+| `true-summaries` | A summary is of one sensor's readings, has their true extremes, hides nothing that feeds a `safety` rule or an alarm, and has its `skipped` alarm. |
+| `one-result` | Each key, and each attempt that locked a device, has one result with a reason. Clients are told that result, within 5 s of their deadline (30 s in a run with faults). |
+| `replicas-agree` | Replicas applied the same decisions and gave out the same numbers. |
+| `lock-bound`, `action-bound` | Locks end within 30 s. Parts are applied within a wake period plus 10 s of the commit. |
+| `pending-until-applied` | No part showed `applied` early. |
+| `shown-in-time` | A part showed `applied` within 5 s of acting, or `dropped` if a wipe lost its acknowledgement. The time starts afresh after an outage, or a fault of a coordinator or gateway. It judges only simulated runs, and not the known misses: a radio whose frames collide, a cell in which a commit has 24 devices or more, and paths of over three hops. |
+| `no-bag-blocked` | No bag turns everyone away while nobody holds it. It fails when all attempts that name a bag, three or more, run out of time on it for over 30 s without an outage. A building whose commits mostly take over 0.5 s is excused, as overloaded. |
+| `enough-committed` | Half of the expected firings that no fault hindered are served. A twentieth is enough if attempts failed explicitly under the textbook protocol or above 8 firings a second a cell. `budget` is no excuse, but a rule is left out if the meters show that one of its devices spent a day and a half's allowance. |
+| `battery-bound` | Between any two of its energy readings, a device keeps to the battery table: a quarter of a day's allowance an hour if nothing committed there, two more for rules on readings, and in all three an hour and seven a day. Beyond the quarter, each commit accounts only for being awake until it was acknowledged. Its own samples are left out. With an allowance below the default only transactions count, with a margin for the parts under way. |
+| `then-order` | What stands after `then` was voted on, and is carried out once, soon after the earlier stages are applied and never before; or a later commit superseded it when it might, and that is recorded. A put for another site arrives once and in order, within 30 s of the lines allowing it. |
+| `whole-in-the-plant` | Once a device has applied its part, no other commit's hold keeps a commanded output at another value, unless the commit changes nothing else or the line says `under holds`. A `safety` `put` leaves no lower hold, and nothing else ends one unasked. Nothing that a hold kept waiting undoes a newer `safety` command. |
+| `priority-array` | An output stands at its highest hold, or else at its base value. Only a `release` or its time ends a hold, though a boot or a wipe ends one of a minute or less. A snapshot has the other holds. |
+| `true-aggregates` | Each value of an aggregate can be made of its devices' logged readings, and none stands for 30 s once it cannot. |
+| `true-settings` | A setpoint or schedule takes only sound changes, and shows what those and the time come to. |
+| `loop-steps` | Each step of a loop follows from logged readings and a model of its PI blocks, and commands just the outputs that differ. A rule that only watches commits nothing. |
+| `interlocks` | The true outputs never meet all the lines of an interlock, unless an exempt rule put one of them there. |
+| `held-together` | Timed holds on several outputs of one stage end as if they had begun together, within a second. One that came after its end moved nothing, and has an alarm. So has a command with no time that came after its stage's hold. |
+| `deadband` | A sensor publishes no change within its deadband, and ends the run within it of the room. |
+| `true-health` | What commits read in `health`, and what it holds at the end, fits the faults that struck. A device cut off for 13 minutes and a wake period is not `ok`. `silent` is never held against a device, and `no-match-forgotten` skips rules that read `health`. |
+| `alarms-kept` | Each alarm that a commit raised is open at the end or was acknowledged, and is counted once for each commit. `bags.jsonl` lists the open ones as `BUILDING/:alarms`. |
+
+The time bounds start afresh after an **outage**: the device has no power or is jammed, its gateway and the backup are
+both away, or too many coordinators are. A cut link counts only if no third coordinator joins its ends, and loss on the wire never does. A restarted coordinator counts as away until it has had 5 s to rejoin.
+Times from two processes are compared with their clocks' uncertainty, plus 2 ms under `rouse run`.
+
+### The room's truth
+
+The checks of matches work out when each rule's lines really held, from the hardware's samples, the rows that a sensor without power missed, and the commits on
+store bags. They judge runs with faults too, and an outage gives a record more time. Two changes that different devices or buildings dated may count in either order if they are within a second, plus a fortieth of the time
+that each took to be logged.
+
+### What the checks do not see
+- With more coordinators than replicas, a fault counts against every shard, which can excuse too much.
+- `no-match-forgotten` needs a quiet stretch as long as its patience. It passes over rules on a device that has spent
+  a day and a half's allowance, clock rules in runs with faults or a change of the clocks, and times when the textbook protocol is saturated.
+  It allows for the pacing of a loop, and for no other.
+- The room's truth covers a `when` of sensors, store bags and at most one event. It leaves out `clock`, `health`, slots, actuators, and store bags that have held over 500 tuples.
+  For such a rule `once-a-match` judges each line alone, `match-timing` passes over its alternatives, and `no-silent-miss` and `no-false-miss` say nothing.
+- A match that no sensor had power to see is owed nothing. An event is owed a record only if the other lines held for all of its life.
+- `honest-doubt` believes any doubt about a device whose path loses frames, or which has no wake-up receiver. `once-a-match` accepts any `safety` commit that says `may_be_repeat`.
+- Below `safety`, `once-a-match` asks for no flag or alarm if the shard was never told that the lines held throughout.
+- One `missed` or `repeat` alarm of a rule counts for all of its matches, and a `missed` attempt counts however late it comes.
+- The values that a client was told are not in the record; only the outcome and `txn` are.

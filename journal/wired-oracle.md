@@ -43,3 +43,40 @@ Eight of the planted Modbus bugs were run against CI's 300 seeds alone, and five
 ## The sweep
 
 At `db5568e3`, `./rouse soak --wired --seeds 20000` drew 47,514 faults and 192,678 commits, and every promise held. These are the seeds that the fixes were made on, so new ones may find more.
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### Wired equipment
+
+```sh
+./rouse soak --wired --seeds 20000            # prints each failing seed
+./rouse soak --wired --from 38 --out /tmp/38  # writes that seed's site, and story.txt with all that happened
+```
+
+A seed draws one cell with a radio damper, a smoke detector and up to six Modbus drives behind one or two bridges. Clients and two `safety` rules then put, hold and
+release for 30 s, and an operator hands back any drive that stays overridden. The real coordinators and gateway run, down to the bytes of Modbus TCP.
+With `--bacnet` it draws up to three BACnet controllers instead. They may be routed or found through a BBMD, lack services, segment their answers, repeat them late, and lose their slots with their power. Operators and fire panels take higher slots.
+
+| part | what a seed may give it |
+|---|---|
+| A drive | Any type, scale, offset and order. It rounds, clears a register, has feedback, takes only some functions or short reads, is busy, answers with exception 05, or takes 1.2 s. |
+| A bridge | One to four connections, which it may close after each answer. Dead units, for which it gives exception 0A, 0B or nothing. |
+| Faults of a drive | Late, lost or crossed answers; refused or ignored writes; a power cut; a person at its panel; local control. |
+| Other faults | A gateway or coordinator is killed, paused or cut off. The gateway's disk hangs or is lost. A bridge drops its connections. |
+
+The judge works from the commits alone, and shares no code with the gateway. A device is *calm* once nothing has ailed it for the action bound. A dead neighbour is no excuse.
+
+| check | holds |
+|---|---|
+| `only-committed` | Each write carries a value that the priority array could have had at its top when it was sent. |
+| `applied-means-taken` | An output has stood at its command before its part shows `applied`. |
+| `settles`, `every-part-ends` | A calm output stands where it is commanded. A timed hold ends on time, even while the disk hangs. |
+| `override-is-left-alone`, `hand-back` | Once the gateway has read a person's change, it does not write there until it is handed back, and then it does. |
+| `no-false-override`, `sound-is-served` | An override has a cause. A calm device shows `ok`, and no transaction finds it unreachable. |
+| `written-once` | A value that stands is not written again and again. |
+| `own-readings`, `shown-as-it-stands` | What people are shown is that unit's own, and is where its outputs stand. |
+
+`WiredSoakTest` plays 300 seeds in CI, and `PlantJudgeTest` gives the judge legal and illegal histories. The seeds make no site edits, and use no `then` and no hold of over 8 s but for those with no time.
+The drive is in the package `org.rouse.simulation.equipment`, and the generator and judge are in `org.rouse.simulation.wired`.

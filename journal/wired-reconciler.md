@@ -65,3 +65,49 @@ With 1,000 actuators, each line of a join rebuilt every record and told the shar
 | The judge lets a hold on the radio end 400 ms early | A radio device knows its stage's start no better. Wired holds keep 100 ms. |
 | The judge ignores a person's change before a point's first write | A first join writes `initial` whatever it finds. |
 | The judge excuses "has not voted" if something moved or committed within a vote's time of the deadline | A transaction that has waited for a hold blames the device that it has only just asked. "Does not answer" is judged as before. |
+
+## In detail
+
+These details were noted while 0.4.0 was being built. The manual leaves them out.
+
+### What the gateway does
+
+For each actuator the gateway knows what is wanted, which is the highest hold or else the tuple, and which values it may have put in the
+register. A reading that is none of those is somebody else's doing: an **override**.
+
+| step | the gateway |
+|---|---|
+| Idle | Reads all the points once a second, with one request for each run of neighbouring registers, and reports sensors that have changed. |
+| Asked to vote | Reads afresh the part's points, the `signal` points, and all the actuators if they take no more than four requests. It checks the part, syncs the lock to its disk, and only then says `ok`. |
+| Locked | Reads the same points every 250 ms. A reading that breaks an `rd`, or any failed request, withdraws the vote. |
+| Committed | Takes one part at a time. It syncs the outcome and what it is about to write, and looks for an override once more. Under its lease it then writes the lines in their order, each once the one before reads back. The part is `pending` until readings after its last write show all of it. |
+| A timed hold | Counts from when the equipment takes it, or from its stage's start if the stage has several. If it runs out before it is taken, it is never written, and the part is `dropped`. Its end waits for no disk, and for no other line unless it uncovers one that waits. Holds that end together end newest first. |
+
+These habits need no setting.
+
+| the equipment | the gateway |
+|---|---|
+| Takes only function 16, or only 6. The same for coils. | Tries the other function, and keeps to the one that works. |
+| Closes its connection after each answer, or when idle | Sends the request again on a new one. |
+| Answers a write with exception 05, "accepted" | Reads back for up to 10 s, and does not write again. |
+| Answers with exception 06, "busy" | Asks ten times more, 50 ms apart. After that it is an exception like any other. |
+| Rounds a value, so that 21.3 becomes 21.5 | Counts it as taken if it is off by less than ten in the last place, and by no more than 2%. A plain integer must also have moved. Any later change is an override. A `tolerance` replaces all this. |
+| Answers for another unit or request | Ignores that answer. |
+
+| what happens | health | result |
+|---|---|---|
+| Two requests in a row get no answer, or a bridge's exception 0A or 0B | `silent` | Transactions end `unreachable`. A time-out resets the connection, so no abandoned write is sent later. A committed write is made when the equipment returns, and `when for` timers begin again. |
+| A write gets no answer | | It counts as made once a reading shows it. Until then it is tried again, from the fourth try on after a pause of 2 s. Later lines wait. |
+| A write is answered with an exception | `fault` | Transactions end `nok`. The write is tried twice a second, and later lines wait. |
+| A sensor's register is refused, and the actuators' are not | `fault` | Transactions end `nok`. Commits and the ends of holds are written. No write is made whose readings are refused. |
+| Some point goes unread for 3 s, apart from the time that other readings take | | `when for` timers begin again. |
+| A register shows a value that Rouse cannot have put there | `override` | Transactions end `nok`, there is an alarm, and **nothing is written**: the end of a hold and a late commit wait. |
+| The equipment takes a write and still shows something else after 2 s, or 10 s at a `feedback` register | `override` | The part stays pending, and becomes `overdue`. It is not written again, and nor is any other point until the override ends. A timed hold still ends. |
+| The gateway's disk hangs for 5 s under a write | `silent` | Timed holds end on time, and a part that takes the place of one is written after 1 s. Nothing else is until the disk returns. |
+| The equipment's files cannot be opened | `silent` or `mismatch` | The gateway's log says why, and it tries again every 5 s. |
+| The gateway restarts | | It finishes the writes that it owes, and no others. Of a part's several lines for one point, it makes the last. Timed holds go on, brief ones too, for the time that the shard says is left. |
+| The gateway loses its `--data` folder, gets an old copy of it, or a point's mapping or range is edited | | As for a wiped device: it joins again, and takes the values and holds that the shard has. The shard also logs what each register was last written, so one that shows something else is an `override`, and is left alone. A point with a new mapping is written, unless it is known to be overridden. |
+
+An override ends when the register shows Rouse's value again, or the one that it is owed, or when it is handed back.
+If the equipment cannot hold the value, narrow the point's `min` or `max`: a value
+outside them is written as the nearest within them, and no `rd` is told that the old one stands. The gateway's log names the point, both values, and any exception.

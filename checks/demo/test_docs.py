@@ -19,7 +19,7 @@ from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, until
 from links import broken_links, pages_under
 from ports import free_port
 
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/README.md")]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("examples/*/README.md")]
 
 
 def all_blocks(page):
@@ -92,14 +92,14 @@ class WithTheDemoTest(DemoCase):
 
     def test_the_daily_work(self):
         shutil.copytree(self.told(r"^ +site +(\S+)"), self.reader.folder / "site")
-        for words, expected in {
-            "rouse plan": r"(?s)Adds: 1 bag.*purge:b01/c01/lab-1",
-            "rouse history": "purge:b01/c01/lab-1",
-            "rouse backup": "Resumed b01, b02",
-            "rouse pause": "Resumed b01",
-            "rouse replace": "Install unit 2",
+        for (page, words), expected in {
+            ("daily-work", "rouse plan"): r"(?s)Adds: 1 bag.*purge:b01/c01/lab-1",
+            ("daily-work", "rouse history"): "purge:b01/c01/lab-1",
+            ("backups", "rouse backup"): "Resumed b01, b02",
+            ("backups", "rouse pause"): "Resumed b01",
+            ("commissioning", "rouse replace"): "Install unit 2",
         }.items():
-            self.reader.follow("docs/guide/daily-work.md", words, expected)
+            self.reader.follow(f"docs/guide/{page}.md", words, expected)
         self.assertIn("purge:b01/c01/lab-1", (self.reader.folder / "history.csv").read_text())
 
     def test_an_inspection(self):
@@ -114,7 +114,7 @@ class WithoutAClusterTest(unittest.TestCase):
     def test_scenarios_and_credentials(self):
         reader = Reader(self)
         reader.follow("examples/hospital/README.md", "rouse sim", '"act"')
-        reader.follow("docs/reference/scenarios.md", "rouse verify", "served")
+        reader.follow("docs/reference/scenarios.md", "rouse sim", "served")
         shutil.copytree(ROOT / "examples/hospital/airlock/site", reader.folder / "site")
         reader.follow("docs/guide/security.md", "--coordinators 5", "5 coordinators")
 

@@ -1,4 +1,4 @@
-"""Reads the file of `rouse backup`, which docs/guide/daily-work.md describes: messages of mending.proto, in gzip."""
+"""Reads the file of `rouse backup`, which docs/guide/backups.md describes: messages of mending.proto, in gzip."""
 
 import gzip
 

@@ -33,6 +33,6 @@ final class ExpectedFailure implements InvocationInterceptor {
             }
             throw new AssertionError(bug + " should fail with \"" + failsWith + "\", but: " + failure, failure);
         }
-        throw new AssertionError(bug + " no longer shows; remove its @KnownBug and its line in the README");
+        throw new AssertionError(bug + " no longer shows; remove its @KnownBug and its row in known-issues.md");
     }
 }

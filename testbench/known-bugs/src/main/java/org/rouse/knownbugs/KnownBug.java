@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** As in the README's known issues. */
+    /** The name in docs/reference/known-issues.md. */
     String name();
 
     /** A part of the failure's message. */

@@ -1,0 +1,638 @@
+# Journal
+
+Each design entry describes a problem, the options that were tried, their measurements and the choice that was made. Each
+bug entry says how the bug showed, its cause and its fix. Entries describe the project as it was when they were written;
+[the manual](../README.md#documentation) describes it now. When you add an entry, add one line for it here.
+
+## Design decisions
+
+### Background
+
+- [Prior work](prior-work.md)
+- [The baseline](baseline.md)
+- [What we assume of libraries, and of input](library-assumptions.md)
+
+### Rules and matches
+
+- [The rule parser](rule-parser.md)
+- [Small rule words, health and alarms](rule-words-and-health.md)
+- [Bag indexes](bag-indexes.md)
+- [One timeline decides when a rule fires](match-timeline.md)
+- [Matches that end unfired, and moments of the day](missed-matches.md)
+- [What a summary of skipped readings means](skipped-readings.md)
+- [Aggregates, loops and settings are store bags](sequences-as-store-bags.md)
+- [Tests of a site's rules](rule-tests.md)
+
+### Transactions
+
+- [The leader schedules against what it has proposed](leader-state.md)
+- [Hot tuples: chain, do not queue](hot-tuples.md)
+- [A bag that turned everyone away](blocked-bag.md)
+- [A door that counts in another building](busy-doors.md)
+- [One vote for many readers, and votes that age one by one](shared-votes.md)
+- [Values that go to actuators](sent-values.md)
+- [The answers for keys on disk](keys-on-disk.md)
+
+### Holds, stages and interlocks
+
+- [How `then` delivers its later stages](then.md)
+- [What `rd` sees of a held actuator](holds.md)
+- [Holds, and all or nothing in the plant](holds-and-all-or-nothing.md)
+- [One start for the timed holds of a stage](shared-starts.md)
+- [Interlocks](interlocks.md)
+
+### The radio
+
+- [Frames: whole numbers, and two kinds of key](radio-frames.md)
+- [The radio scheduler](radio-scheduler.md)
+- [The report carries the sensor's vote](vote-in-the-report.md)
+- [The wake call asks for the vote](ready-at-a-call.md)
+- [The second radio protocol](lean-radio.md)
+- [Turns in a cell, and rounds that cannot fit](channel-turns.md)
+- [Safety rules in a full cell](right-of-way.md)
+- [A radio on which frames collide](contended-radio.md)
+- [The worst links, and the way to the radio's limit](worst-links.md)
+
+### Devices and batteries
+
+- [The device's flash, and acting exactly once](device-flash.md)
+- [What a device and its site must agree on](point-identity.md)
+- [Missing a device within a minute](heartbeats.md)
+- [Rationing waste, not work](battery-ration.md)
+- [One breaker in place of blame](breaker.md)
+- [The cold start](cold-start.md)
+
+### Wired equipment
+
+- [Wired equipment that votes](modbus-equipment.md)
+- [Wired outputs are reconciled, and not queued](wired-reconciler.md)
+- [One queue for each Modbus bridge](modbus-bridge-queue.md)
+- [Showing where a drive stands, and handing it back](handing-back-a-drive.md)
+- [Wired equipment with 2,000 points](wired-equipment-of-many-points.md)
+- [BACnet controllers as participants](bacnet-client.md)
+- [Rouse as a BACnet device](bacnet-server.md)
+
+### Site files and edits
+
+- [Reading sites](site-tables.md)
+- [Importing point lists](importing.md)
+- [Edits that disarm a safety rule or lose tuples](edits-that-do-harm.md)
+- [The catalog, and living without it](catalog.md)
+
+### Alarms and records
+
+- [The life of an alarm](alarm-life.md)
+- [Limit alarms, routes and the shelf](limit-alarms.md)
+- [An audit trail that outlives disks](audit-trail.md)
+- [Keeping the audit and the trends](audit-and-trends.md)
+
+### Replication and recovery
+
+- [How much of MicroRaft is used](microraft-adapter.md)
+- [One plain log for each node](replication-log.md)
+- [Fewer waits for the log](slow-logs.md)
+- [Rejoining and recovery are one quorum rule](rejoin-and-recovery.md)
+- [Failing over before a room changes again](failover.md)
+- [Slow, lossy and half-connected machines](bad-days.md)
+- [Coming back: a power cut of all, and a take-over](coming-back.md)
+- [New epochs, backups and replaced devices](new-epochs-and-backups.md)
+- [The cluster version](cluster-version.md)
+- [Rolling only from 0.3.0](rolling-only-from-0.3.0.md)
+
+### Several sites
+
+- [Sites and machine rooms](places.md)
+- [A site that works alone](site-alone.md)
+- [Transactions between sites](puts-between-sites.md)
+- [A coordinator talks only to its partners](partners.md)
+- [A health system on separate machines](health-system-at-scale.md)
+
+### Processor time
+
+- [Making real processes as good as the simulation](real-processes.md)
+- [Run to completion](run-to-completion.md)
+- [Where the coordinators' time goes](coordinator-time.md)
+- [The leader's time for a firing](leader-time.md)
+- [The gateways' processor time](gateway-time.md)
+- [The campus on two cores](small-coordinators.md)
+- [Buildings rest](rest.md)
+- [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
+
+### Overload
+
+- [One huge building, and a busy leader](busy-leader.md)
+- [Falling behind without collapsing](falling-behind.md)
+- [Admitting work at its source](credits.md)
+- [The collapse was congestion](congestion.md)
+
+### API, console and security
+
+- [The API and its client](http-api.md)
+- [One budget for all responses](response-room.md)
+- [The console, batteries and the MQTT bridge](console.md)
+- [Looking must not hold a leader up](looking-never-hurts.md)
+- [Commands within a second](quick-commands.md)
+- [Loops, connections and TLS](transport.md)
+- [Shutting out a thief](revocation.md)
+
+### Testing
+
+- [Checks that are strict and still sound](verification.md)
+- [Seeded simulation](seeded-simulation.md)
+- [Judging matches by the room](match-oracle.md)
+- [A judge for wired equipment](wired-oracle.md)
+- [The independent check](independent-check.md)
+- [Checks that were changed to accept more](changed-checks.md)
+- [Planted bugs](planted-bugs.md)
+- [Modelling the commit protocol](protocol-model.md)
+- [Simulated hardware: reading the model where it is silent](simulated-hardware.md)
+- [The simulation charges for processor time](processor-model.md)
+- [Running a cluster as processes](process-runner.md)
+- [The test bench, apart from the product](test-bench-apart.md)
+- [A CI that uses its machine](parallel-ci.md)
+
+### Measuring
+
+- [Measuring what a firing costs, and pooling the radio's figures](measuring-tools.md)
+- [Being fair to etcd](etcd-comparison.md)
+- [Separate machines](separate-machines.md)
+- [Runs on separate machines before 0.4.0](earlier-deployments.md)
+- [Measuring the finished whole](final-runs.md)
+
+## Bugs
+
+[Known issues](../docs/reference/known-issues.md) lists those that are still open.
+
+### Alarms, health and records
+
+- [Acknowledging deleted an alarm whose cause lasted](bug-ack-clears-a-live-alarm.md)
+- [An alarm's id was given out again after a restore or a forced recovery](bug-alarm-ids-are-used-again.md)
+- [A fridge that was warm during a gateway's outage raised nothing](bug-alarm-lost-in-gateway-outage.md)
+- [The history had no hold's priority, owner or length (fixed)](bug-audit-drops-hold-details.md)
+- [The audit lacked some failures of `manual` and `safety` work](bug-audit-lacks-failures.md)
+- [A dead device that came back into service showed `ok`](bug-back-in-service-revives-a-dead-device.md)
+- [The alarm for a dead detector missed a fire that came late](bug-dead-detector-alarm-misses-a-late-fire.md)
+- [A cell with a dead radio stayed healthy](bug-dead-radio-stays-ok.md)
+- [Disks filled with no warning](bug-disks-fill-without-warning.md)
+- [Elections kept a dead device healthy](bug-election-resets-heartbeat.md)
+- [A coordinator on an empty disk cleared every alarm](bug-empty-coordinator-clears-all-alarms.md)
+- [Failed writes pushed the history out](bug-failed-history-writes-push-out-the-history.md)
+- [Each change of leader posted the alarm of a dead radio as cleared](bug-failover-clears-radio-alarm.md)
+- [The status lacks some alarms after a change of leader](bug-failover-hides-noticed-alarms.md)
+- [A step of the clock hid decisions](bug-history-clock-step.md)
+- [The history's export stopped at its limit without a word](bug-history-export-cut-in-silence.md)
+- [A command whose output could not be written exited with 0](bug-history-export-on-a-full-disk-exits-0.md)
+- [Changing members or disks lost the history](bug-history-lost-by-member-add.md)
+- [The history listed lost commits after forcing](bug-history-wrong-after-forcing.md)
+- [A late timed match was silent while its rule waited for a device's health](bug-late-timed-match-in-a-health-wait-is-silent.md)
+- ["May have missed a match" is raised though no detector died (meant)](bug-live-detector-is-called-silent.md)
+- [A power cut took the news of a lost event](bug-lost-event-unreported.md)
+- [A `fault` was reported as cleared when its part became overdue](bug-overdue-alarm-clears-fault.md)
+- [An `overflow` alarm could never be ended](bug-overflow-alarm-never-clears.md)
+- [Small files pushed the history out](bug-small-files-push-out-the-history.md)
+
+### API, console and connectors
+
+- [`rouse batteries` listed devices on the mains](bug-batteries-lists-mains.md)
+- [A stream that broke early gave old outcomes as new](bug-broken-first-stream-replays-old-outcomes.md)
+- [A tap acknowledged an alarm that had just slid under it](bug-console-acknowledges-wrong-alarm.md)
+- [The console said "Confirmed" while a part was pending](bug-console-confirms-too-soon.md)
+- [Devices were listed as `ok` while Health counted them unreachable](bug-console-devices-ok-without-gateway.md)
+- [The console showed a part as the whole](bug-console-partial-as-whole.md)
+- [An open alarm read "Acknowledged" or "Gone"](bug-console-says-acknowledged.md)
+- [The console took silence for emptiness, and cut the wrong end off its alarms](bug-console-says-no-cells.md)
+- [The console showed a stopped coordinator's last answer as the present](bug-console-shows-old-as-current.md)
+- [Watchers stayed with a coordinator that knew nothing](bug-cut-off-coordinator-blinds-watchers.md)
+- [An `EventSource` would stop for good at a coordinator that was cut off](bug-event-source-gives-up.md)
+- [A coordinator that had been frozen carried out old orders](bug-frozen-coordinator-replays-admin-orders.md)
+- [A key in the query was changed in silence](bug-key-in-query-is-garbled.md)
+- [One long name held a node's API for 90 s](bug-long-name-of-marks-freezes-api.md)
+- [Under a locale that the machine lacked, two keys became one](bug-missing-locale-merges-keys.md)
+- [One dead link halved the list of alarms on MQTT](bug-mqtt-alarm-list-halved-after-dead-link.md)
+- [A broker that refused for 4 s was left with no alarms, and no word of a lost outcome](bug-mqtt-brief-refusal-empties-the-alarm-list.md)
+- [MQTT's list dropped the alarms of a building that had no leader](bug-mqtt-drops-open-alarms-without-a-leader.md)
+- [An expired event stayed in MQTT's reading](bug-mqtt-expired-event-stays.md)
+- [MQTT called a healthy device `unreachable` for good](bug-mqtt-health-stays-unreachable.md)
+- [The bridge lost outcomes and did not say so](bug-mqtt-loses-outcomes-in-silence.md)
+- [An order ran 42 s after it was published](bug-mqtt-order-runs-long-after-bridge-went-away.md)
+- [Outcomes were published on a device's topic](bug-mqtt-outcomes-on-a-device-topic.md)
+- [One outcome that was too large for the broker stopped all the rest](bug-mqtt-refused-outcome-stops-all-outcomes.md)
+- [A removed device stayed on MQTT as `ok`](bug-mqtt-removed-device-stays-ok.md)
+- [Parts of a URL were accepted and dropped (fixed)](bug-part-of-a-url-is-dropped.md)
+- [Commands took effect and exited with 2](bug-retried-admin-command-reported-failed.md)
+- [Six small false answers](bug-small-false-answers.md)
+- [Small faults of the connectors](bug-small-faults-of-the-connectors.md)
+- [The stream lost outcomes after restarts in turn](bug-stream-after-snapshot.md)
+- [A stream that broke before its first `position` hid its gap](bug-stream-broken-before-any-position-hides-its-gap.md)
+- [A resumed stream left out a building that had been renamed](bug-stream-drops-renamed-building.md)
+- [The stream repeated outcomes](bug-stream-repeats-after-stale-node.md)
+- [The stream of outcomes stalled behind nginx (fixed)](bug-stream-stalls-behind-nginx.md)
+- [`--wait` called a commit safe to send again](bug-wait-reports-commit-as-unknown.md)
+- [A stream took 10 s to leave a frozen coordinator](bug-watch-leaves-a-frozen-node-late.md)
+- [The webhook missed an alarm while a post hung](bug-webhook-blind-while-a-post-hangs.md)
+- [`cluster-down` came 3 s later for each silent coordinator](bug-webhook-cluster-down-comes-late.md)
+- [The webhook last heard "cleared" of an open alarm](bug-webhook-left-believing-alarm-cleared.md)
+- [A second raising of an alarm was not passed on](bug-webhook-skips-second-raising.md)
+- [An alarm whose post had failed waited for as long as others kept coming](bug-webhook-starves-an-alarm-that-failed-once.md)
+- [A backlog that was too large for the receiver stopped the webhook for good](bug-webhook-wedged-by-one-large-post.md)
+- [`why` showed the base value under a hold (fixed)](bug-why-shows-base-under-hold.md)
+
+### Backups and recovery
+
+- [A backup that was taken on a fast clock could not be restored](bug-backup-from-the-future.md)
+- [A backup had the new site and the old devices](bug-backup-in-an-apply-loses-a-slot-token.md)
+- [A backup from the middle of an upgrade did not suit its own cluster](bug-backup-in-an-upgrade.md)
+- [A backup left out a former building's alarms and keys](bug-backup-omits-former-buildings-alarms.md)
+- [After an upgrade, a backup could not reach devices with no wake-up receiver](bug-backup-speaks-old-protocol-to-new-firmware.md)
+- [A building that was added after the backup gave its ids out twice](bug-building-added-after-backup-reuses-ids.md)
+- [`compare` agreed with a hold that `resume` then ended](bug-compare-misses-a-momentary-hold.md)
+- [Edits did nothing after the catalog was forced](bug-edits-void-after-forced-catalog.md)
+- [Forcing recovery wiped shards that were serving](bug-force-wipes-healthy-shard.md)
+- [A forced catalog gave out old files as those in force](bug-forced-catalog-passes-old-files-as-in-force.md)
+- [After the catalog was forced, the next `apply` swapped two devices](bug-forced-catalog-swaps-devices.md)
+- [A forced shard stayed on an old site](bug-forced-shard-keeps-old-site.md)
+- [A forced shard that restarted at once was not paused](bug-forced-shard-not-paused.md)
+- [Rules on `health` fired after a restore](bug-health-rules-fire-after-restore.md)
+- [A hung disk stranded a restore, and a revocation](bug-hung-disk-strands-restore-and-revocation.md)
+- [A backup could exhaust the heap of the coordinator that restored it](bug-large-backup-exhausts-the-heap.md)
+- [A limit alarm judged a reading that only the backup had](bug-limit-alarm-judges-a-restored-reading.md)
+- [A log that had lost its end served on](bug-lost-log-goes-unnoticed.md)
+- [A busy campus got no backup](bug-no-backup-on-a-bad-day.md)
+- [A node of the lost cluster corrupted the restored one](bug-old-member-wrecks-restored-cluster.md)
+- [After an older backup, rules on `health` still fired at `resume`](bug-older-backup-lacks-health.md)
+- [A coordinator refused the backup that it had just taken](bug-own-backup-refused-as-too-large.md)
+- [The steps of a recovery could not be followed](bug-recovery-steps-cannot-be-followed.md)
+- [After the catalog was forced, `rouse replace` put old files in force](bug-replace-after-forced-catalog-reverts-site.md)
+- [A restore that broke off before its first page left buildings that resumed](bug-restore-broken-off-before-first-page-resumes.md)
+- [A restore told each rule on another building's bag that it may have missed a match](bug-restore-doubts-far-rules.md)
+- [A restore ended a lock-out](bug-restore-drops-timed-hold.md)
+- [A restored cluster forgot disabled rules, alarms and keys](bug-restore-forgets-disables-alarms-keys.md)
+- [A restore into empty coordinators lost the rules' moments and rests](bug-restore-forgets-the-clock.md)
+- [A restore paused every building, and was then refused](bug-restore-pauses-and-is-refused.md)
+- [A restore raised `blocked` and `missed` for a rule that never matched](bug-restore-raises-false-safety-alarm.md)
+- [A restore turned parts to `applied`](bug-restore-shows-applied.md)
+- [A restore under new credentials shut out gateways that the old authority had renewed](bug-restore-shuts-out-new-authoritys-gateways.md)
+- [A restore gave a timed hold a whole minute](bug-restore-stretches-a-timed-hold.md)
+- [A restore let revoked credentials back in](bug-restore-undoes-revocations.md)
+- [In a new cluster, a key's pending part showed `applied`](bug-restored-key-shows-applied.md)
+- [`resume` passed over a former building that was paused](bug-resume-skips-a-former-building.md)
+- [`resume` went by a comparison of any age](bug-resume-trusts-an-old-comparison.md)
+- [Devices that had left before a backup halted the restored building when they came back](bug-returning-devices-halt-restored-building.md)
+- [After a restore, a fan that was put back went to its `initial`](bug-returning-fan-restarts-after-a-restore.md)
+- [A rollback after a restore removed every device, rule and bag](bug-rollback-after-restore-empties-the-site.md)
+- [A restore on a slow clock repeated epochs](bug-slow-clock-restore-deafens-devices.md)
+- [A reading that nobody heard during a pause was dropped at `resume`](bug-unheard-reading-lost-at-resume.md)
+
+### Batteries and pacing
+
+- [A device with a tiny allowance refused work before its account was empty](bug-budget-refuses-after-the-faults.md)
+- [A dead device with no wake-up receiver stayed `ok`, and its rule drained the live one](bug-dead-deaf-device-drains-partner.md)
+- [A dead fan drained a sensor](bug-dead-fan-drains-sensor.md)
+- [A rule whose firings committed by their `else` was locked out](bug-else-locks-its-rule-out.md)
+- [Rounds that failed in another building paced a rule for two hours](bug-far-budget-outlasts-the-faults.md)
+- [A device in another building kept its rule paced](bug-far-device-locks-its-rule-out.md)
+- [A flickering far sensor spent more than the table allows](bug-flicker-drains-a-far-sensor.md)
+- [Pacing outlasted its cause](bug-long-lockout.md)
+- [Meetings were booked in no ration](bug-meetings-are-not-rationed.md)
+- [A new leader forgot what had been wasted](bug-new-leader-forgets-waste.md)
+- [Two promises failed once at the peak (open)](bug-peak-faults-hold-a-rule-back.md)
+- [Attempts that failed in quick succession were never paced](bug-quick-failures-are-never-paced.md)
+- [A restless point held up its device's smoke rule](bug-restless-sensor-delays-safety.md)
+- [A rule was not tried after the last fault](bug-rule-is-not-tried-after-the-faults.md)
+- [A restless sensor paid for votes that nobody used](bug-sensor-offers-are-not-paced.md)
+- [Devices spend past the battery table under a starved gateway](bug-starved-gateway-drains-devices.md)
+- [A rule stays paced after its gateway was starved](bug-starved-gateway-locks-a-rule-out.md)
+- [A device with a tiny allowance spent more than the table allows](bug-tiny-allowance-is-overrun.md)
+- [A rule that waited for a store tuple drained a device with no wake-up receiver](bug-waiting-rule-drains-deaf-device.md)
+- [A wide rule's waste was underbooked](bug-wide-rule-waste-is-underbooked.md)
+
+### Holds, stages and interlocks
+
+- [A dropped part could show `applied` again](bug-dropped-part-is-forgotten.md)
+- [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
+- [A hold that had ended came back](bug-ended-hold-returns.md)
+- [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
+- [A hold was timed from its proposal](bug-hold-counted-from-proposal.md)
+- [A wrong clock ended every long hold](bug-hold-ends-early.md)
+- [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
+- [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
+- [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
+- [A later stage waited for a spent device's lost acknowledgement](bug-later-stage-waits-long.md)
+- [A wiped bolt never moved, and the next stage said locked](bug-momentary-dropped.md)
+- [A `none` on a device stopped the leader while a `then` waited](bug-none-while-a-then-is-owed.md)
+- [An old hold's timer cancelled its renewal](bug-old-hold-ends-the-new.md)
+- [A part is `overdue` too soon if its commit waited for a majority](bug-overdue-counts-from-the-proposal.md)
+- [The end of a hold, and a later stage, waited long after an outage](bug-owed-work-waits-after-an-outage.md)
+- [A device's power cut hid its last commands](bug-power-cut-hides-commands.md)
+- [A release that ended nothing read like one that did (fixed)](bug-release-says-applied-but-hold-stays.md)
+- [A later stage was superseded while it still kept its point](bug-stage-is-superseded-too-soon.md)
+- [A superseded firing was also recorded as missed](bug-superseded-firing-is-also-missed.md)
+- [A waiting command that gave way showed applied](bug-superseded-shows-applied.md)
+- [Superseded tuples seemed forgotten](bug-superseded-tuples-seem-forgotten.md)
+- [A commit promised a later stage that could not be applied](bug-then-part-is-not-voted-on.md)
+- [A pump ran its time behind a closed valve](bug-timed-holds-never-stand-together.md)
+- [A rule that waited for a hold undid a safety command](bug-waiting-rule-undoes-safety.md)
+
+### Matches, timers and the clock
+
+- [Readings inside a band pushed a match out of a rule's memory](bug-band-on-a-busy-sensor-forgets-a-match.md)
+- [A chained firing committed ahead of its match](bug-chained-firing-commits-in-next-match.md)
+- [A failover made a gas alarm pass for a repeated minute](bug-clock-rule-forgotten-at-failover.md)
+- [A small setback brought the night back for the day](bug-clock-set-back-night-all-day.md)
+- [A commit over two buildings hid the end that came before it](bug-commit-over-two-buildings-hides-a-new-match.md)
+- [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
+- [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
+- [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
+- [A rule on an event and a second line missed a match in silence](bug-event-with-a-second-line-is-missed-in-silence.md)
+- [An expired badge opened a latch](bug-expired-event-acts.md)
+- [An event expired with no attempt on record](bug-expired-event-is-not-recorded.md)
+- [A commit took an expired event](bug-expired-event-is-taken.md)
+- [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
+- [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
+- [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
+- [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
+- [An end from before a firing made its match fire twice](bug-late-clear-fires-a-match-twice.md)
+- [A late end split a match ahead of the rest of its backlog](bug-late-end-splits-a-match-ahead-of-its-backlog.md)
+- [A flicker that is heard late loses a `when for` match](bug-late-flicker-loses-a-when-for-match.md)
+- [One match fires twice when it passes to a detector that is heard late](bug-late-handover-splits-a-match.md)
+- [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
+- [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
+- [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
+- [One late press was recorded as missed twice](bug-one-late-event-is-missed-twice.md)
+- [One late match was recorded as missed twice](bug-one-late-match-is-missed-twice.md)
+- [One line's reading met another line that had found nothing](bug-one-line-stands-in-for-another.md)
+- [A pause swallowed safety matches](bug-pause-loses-safety-matches.md)
+- [Some rare histories of a room got a wrong record](bug-rare-histories-get-a-wrong-record.md)
+- [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
+- [A second line on a sensor hid a break that was heard late](bug-second-line-hides-a-late-break.md)
+- [A second match on a paused building's sensor never fired in another building](bug-second-match-in-a-far-pause-never-fires.md)
+- [A match that ended and began again in a pause never fired](bug-second-match-in-a-pause-never-fires.md)
+- [A late press that was served was also recorded as missed](bug-served-press-is-also-missed.md)
+- [A detector whose end was heard late hid the next fire](bug-short-outage-hides-the-next-fire.md)
+- [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
+- [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
+- [Timers counted time that nobody saw](bug-timer-counts-blind-time.md)
+- [A timer started again at a break that never was](bug-timer-restarts-at-a-break-that-never-was.md)
+- [A `when for` timer ran out early](bug-timer-runs-out-early.md)
+- [A timer as long as its window passed the check](bug-timer-that-cannot-fit.md)
+- [A rule with two lines on one sensor did not fire for its next match](bug-two-lines-on-a-sensor-swallow-a-match.md)
+- [Late readings of two sensors lost a match, or made one up](bug-two-sensor-match-lost.md)
+- [A match of several sensors had no record if their late readings reached two leaders](bug-two-sensor-match-lost-at-failover.md)
+- [A rule with alternatives committed twice with one value](bug-value-of-alternatives-fires-twice.md)
+- [A vote on a skipped reading counted for an older one](bug-vote-on-a-skipped-reading.md)
+- [The wait after a late end lost a brief fire](bug-wait-after-a-late-end-loses-a-brief-fire.md)
+- [An event that waited in its bag hid another's missed match](bug-waiting-event-hides-a-missed-one.md)
+- [A `when for` whose timer ran across a blackout was missed in silence](bug-when-for-across-a-blackout-is-missed-in-silence.md)
+- [A `when for` counted time in which its sensor recorded nothing](bug-when-for-counts-unrecorded-time.md)
+- [A timer ran through a break that was heard late](bug-when-for-fires-early-after-a-short-outage.md)
+- [A timer counted another building's power cut](bug-when-for-misses-a-power-cut.md)
+- [A `when for` that passed from one detector to the next was missed in silence](bug-when-for-over-two-detectors-is-missed-in-silence.md)
+- [A `when for` with a second line missed a match in silence](bug-when-for-with-a-second-line-is-missed-in-silence.md)
+
+### Modbus and BACnet
+
+- [A fan stayed off after 10 s without power](bug-drive-locked-out-after-power-blip.md)
+- [A gateway without its files started a stopped fan](bug-gateway-data-follows-the-directory.md)
+- [Equipment whose files could not be made stayed out of service](bug-gateway-full-disk-leaves-equipment-out.md)
+- [A gateway's hung disk kept a timed hold](bug-gateway-hung-disk-keeps-a-timed-hold.md)
+- [A write that was answered with "accepted" was made 46 times](bug-modbus-accepted-is-written-again.md)
+- [A drive that was busy for seconds stayed in `fault`](bug-modbus-busy-drive-is-given-up-for-good.md)
+- [A drive that was briefly busy kept a timed hold until the coordinators returned](bug-modbus-busy-drive-keeps-hold-without-coordinators.md)
+- [A busy drive counted as faulty](bug-modbus-busy-is-a-fault.md)
+- [Equipment that closes its connections voted yes and was never written](bug-modbus-closed-connection-stalls-a-commit.md)
+- [A Modbus setting under another name passed as a label (mended)](bug-modbus-column-passes-as-a-label.md)
+- [A dead drive was ok after a restart](bug-modbus-dead-drive-shows-ok.md)
+- [One dead unit took 97% of a serial line](bug-modbus-dead-unit-silences-its-line.md)
+- [A write that was in doubt was made over a later stop at the panel](bug-modbus-doubt-hides-an-override.md)
+- [Editing a range ended a brief hold on the same equipment](bug-modbus-edit-of-a-range-ends-brief-hold.md)
+- [A hold that had ended behind a refused write was listed again](bug-modbus-ended-hold-is-listed-again.md)
+- [Rounding was an override, and blocked a safety stop](bug-modbus-float-last-bit-is-an-override.md)
+- [A hold's end, or an edit, started a stopped fan](bug-modbus-hold-end-over-override.md)
+- [Behind an unanswered write, a hold's end was written to an overridden fan](bug-modbus-hold-end-starts-an-overridden-fan.md)
+- [Writes out of order, a short hold, and rounding past max](bug-modbus-lesser.md)
+- [A drive that takes only function 16 was never written](bug-modbus-only-function-16.md)
+- [Equipment that was moved back to an earlier gateway was started over an override](bug-modbus-override-written-over-after-move-back.md)
+- [Behind an ignored write, each stop at the panel was undone](bug-modbus-panel-stop-is-undone-for-ever.md)
+- [A pump started after its valve had closed](bug-modbus-pump-starts-after-its-valve-has-closed.md)
+- [A drive that restarted at once between two writes was taken for overridden](bug-modbus-quick-restart-between-writes-is-an-override.md)
+- [A refused second hold kept the pump on](bug-modbus-refused-second-hold-keeps-the-pump-on.md)
+- [A refused write kept a timed hold in force for ever](bug-modbus-refused-write-keeps-hold-for-ever.md)
+- [A refused write kept a timed hold while the coordinators were away](bug-modbus-refused-write-keeps-hold-without-coordinators.md)
+- [A drive that restarted got half a part](bug-modbus-restart-between-writes.md)
+- [A brief hold on wired equipment ended when its gateway restarted](bug-modbus-short-hold-ends-at-gateway-restart.md)
+- [A narrowed range dropped a write in silence](bug-modbus-skipped-write.md)
+- [A slow drive that limited its setpoint was still written for ever](bug-modbus-slow-write-not-kept-repeats-for-ever.md)
+- [A drive that answered a write after 1.2 s was written for ever](bug-modbus-slow-write-repeats-for-ever.md)
+- [An abandoned write landed after a later commit](bug-modbus-stale-write.md)
+- [On a serial line a healthy drive missed the action bound](bug-modbus-survey-after-each-write-is-late.md)
+- [A room showed its neighbour's reading](bug-modbus-takes-another-units-answer.md)
+- [Three lost writes left a `safety` stop unwritten](bug-modbus-three-lost-writes-keep-a-hold.md)
+- [`when for` counted a pause in the middle of a long survey](bug-modbus-timer-counts-a-pause-within-a-survey.md)
+- [A timer counted the time in which a drive was silent](bug-modbus-timer-counts-blind-time.md)
+- [`when for` counted time in which a drive was not read](bug-modbus-timer-counts-unread-time.md)
+- [A write that got no answer kept a timed hold on another point](bug-modbus-unanswered-write-keeps-another-hold.md)
+- [A sensor that could not be read kept a timed hold](bug-modbus-unreadable-probe-keeps-a-hold.md)
+- [A restart lost a committed write](bug-modbus-write-lost-at-restart.md)
+- [Equipment that had not kept a write was still written to](bug-modbus-writes-during-override.md)
+- [Moved equipment had two writers](bug-moved-equipment-has-two-writers.md)
+- [A gateway on an old copy of its folder forgot a hold](bug-old-gateway-folder-lifts-safety-hold.md)
+- [A gateway wrote to equipment that had been taken from it (mended as far as Modbus allows)](bug-old-gateway-writes-after-a-forced-move.md)
+- [After coordinators came back on old disks, a gateway took its own write for an override](bug-resume-takes-own-write-for-override.md)
+- [On a slow disk, edited equipment never came back](bug-slow-gateway-disk-locks-out-edited-equipment.md)
+- [An override that nobody saw was written over](bug-unseen-override-is-written-over.md)
+- [A gateway with wired equipment kept its cell when its radio died](bug-wired-cell-keeps-a-dead-radio.md)
+- [Wired sensors used up their cell's ration of samples](bug-wired-samples-starve-a-cell.md)
+
+### The radio and devices
+
+- [A part shows `pending` for over 5 s after its device has acted (open)](bug-applied-shown-late.md)
+- [A busy channel shut a healthy device out](bug-busy-channel-shuts-device-out.md)
+- [A device was called for ever and never asked](bug-calls-without-a-prepare.md)
+- [Collisions collapsed a cell](bug-collisions-collapse-a-cell.md)
+- [A rule on 120 actuators woke one of them 21 times](bug-crowded-cell-wakes-a-device-too-often.md)
+- [A device was not reached after its gateway's jam](bug-device-is-not-reached-after-a-jam.md)
+- [A far sensor's report took 13.7 s with no fault](bug-insistent-reports-go-singly.md)
+- [A jammed cell six hops deep missed firings with no fault](bug-jammed-far-cell-misses-firings.md)
+- [A vote that came late put off the poll for a lost acknowledgement](bug-late-vote-puts-off-a-poll.md)
+- [A device with unfinished business fell silent](bug-locked-device-never-asks.md)
+- [A device with many tuples was listed with old ones](bug-readings-lose-points-past-32-tuples.md)
+- [A device with no wake-up receiver and a very short period was never reached](bug-short-wake-period-never-met.md)
+- [A wide read was neither served nor refused](bug-wide-read-never-commits.md)
+
+### Replication and overload
+
+- [A joining device's part showed applied before it had acted](bug-applied-before-snapshot.md)
+- [Far coordinators held locks past 30 s](bug-far-coordinators-hold-locks.md)
+- [Fewer replicas kept a dead node](bug-fewer-replicas-keep-the-dead.md)
+- [Following a large bag ran coordinators out of memory](bug-following-a-large-bag-kills-coordinators.md)
+- [A new building waited for a founder that died as it was placed](bug-founder-dies-before-its-shard-begins.md)
+- [A full disk was taken for a damaged one](bug-full-disk-advice.md)
+- [A gateway that fell behind never caught up](bug-gateway-overload.md)
+- [A coordinator with a hung disk counted as a spare](bug-hung-disk-counts-as-spare.md)
+- [A node with a hung disk hid a new building](bug-hung-disk-node-hides-a-new-building.md)
+- [A late message made a node deaf to a peer](bug-late-message-deafens-node.md)
+- [A grown cluster was founded anew, empty](bug-lone-founder-wiped.md)
+- [A new building was placed on two dead coordinators](bug-new-building-founded-on-two-dead-nodes.md)
+- [A new building waited for a founder whose disk hung](bug-new-shard-waits-for-a-hung-founder.md)
+- [Four new coordinators founded a cluster while the lone one that they were to join was stopped](bug-newcomers-found-over-a-lone-node.md)
+- [A missing newest log file went unnoticed](bug-newest-log-file-missing.md)
+- [Four of five could not found a cluster without coordinator-1](bug-no-founding-without-coordinator-1.md)
+- [Two coordinators that were removed together never learnt it](bug-nodes-removed-together-are-never-told.md)
+- [An old disk split a grown cluster, and a wiped node never rejoined](bug-old-disk-serves-alone.md)
+- [One error stopped every leader in turn](bug-one-error-stops-every-leader.md)
+- [One room holds a majority](bug-one-room-holds-a-majority.md)
+- [An overloaded leader did less (partly open)](bug-overloaded-leader-does-less.md)
+- [A coordinator that was paused for 11 minutes committed commands a second time](bug-paused-coordinator-commits-a-command-twice.md)
+- [On a busy machine a coordinator can take over 5 s to rejoin](bug-rejoin-by-snapshots-is-slow.md)
+- [A removed coordinator went on listing itself](bug-removed-node-is-never-told.md)
+- [`member add` and `apply` moved replicas to a dead coordinator](bug-replicas-move-to-a-dead-node.md)
+- [With two coordinators and one replica, a restarted building waits for the other coordinator](bug-restart-waits-for-the-other-of-two.md)
+- [A coordinator that had been away answered from its old directory](bug-returning-coordinator-answers-from-old-directory.md)
+- [service-stops-on-bad-days](bug-service-stops-on-bad-days.md)
+- [A building added while a node was dead never started](bug-shard-never-founded.md)
+- [A slow leader kept its building](bug-slow-leader-stays.md)
+- [A coordinator that woke slowly still committed old commands](bug-slow-thaw-commits-a-command-twice.md)
+- [An error that met every leader's tick left its building without one (partly open)](bug-unblamed-error-leaves-no-leader.md)
+
+### Security
+
+- [A gateway that had left the site could not be revoked](bug-departed-gateway-cannot-be-revoked.md)
+- [Certificates expired with no warning, and were listed as good](bug-expired-certificate-shows-good.md)
+- [An `init` that failed halfway said that nothing had changed](bug-failed-init-changes-the-secret-and-exits-2.md)
+- [A new cluster with old secrets repeated nonces](bug-fresh-cluster-repeats-nonces.md)
+- [`init` failed on a long gateway name](bug-init-fails-on-long-gateway-name.md)
+- [A minority that led a building denied a new token and building](bug-minority-with-one-leader-denies-a-token-and-a-key.md)
+- [A new cluster on old credentials could repeat downlink nonces](bug-nonces-repeat-after-a-new-founding.md)
+- [A renewal did not end the old certificate](bug-renew-without-folder-ends-nothing.md)
+- [A renewal dropped a coordinator's host names](bug-renewal-drops-host-names.md)
+- [A revocation took the majority away](bug-revoke-costs-the-majority.md)
+- [A revoked gateway came back on a renewal](bug-revoke-misses-unused-renewal.md)
+- [A revoked token still changed things](bug-revoked-token-finishes-request.md)
+- [One device's keys could forge its cell's downlink](bug-stolen-sensor-moves-its-cell.md)
+- [Connections that had not finished their TLS handshake were not counted](bug-tls-handshakes-pass-the-limit.md)
+- [A token could not be revoked by the spelling that made it](bug-token-cannot-be-revoked-as-it-was-spelt.md)
+- [An incarnation that was given twice could repeat uplink nonces](bug-uplink-nonces-can-repeat.md)
+
+### Site edits
+
+- [`apply` disarmed a safety rule](bug-apply-disarms-safety-rule.md)
+- [`apply` dropped a full bag](bug-apply-drops-a-full-bag.md)
+- [`apply` passed over an edit of `holds` in silence](bug-apply-ignores-bag-edit.md)
+- [An edit lifted a seven-day lock-out without a word](bug-apply-lifts-timed-safety-hold.md)
+- [A borrowed unit ran at its old room's speed](bug-borrowed-unit-drops-hold.md)
+- [A disable was lost if it came while its zone was being renamed](bug-disable-during-a-rename-is-lost.md)
+- [A disabled rule fired after an edit](bug-disable-lost-when-home-moves.md)
+- [A stage that an edit made impossible was tried for ever](bug-edit-strands-a-stage.md)
+- [A rule that was edited got a `missed` for a match that it then served](bug-edited-rule-gets-a-false-missed.md)
+- [A rule that was given a timer got a `missed` for a match that it had tried](bug-edited-rule-with-a-timer-gets-a-false-missed.md)
+- [An edit that `plan` called harmless lifted holds and lost events](bug-harmless-edit-lifts-safety-holds.md)
+- [Removing a device crashed the leader](bug-health-of-a-removed-device.md)
+- [A unit with a max of 60 was driven to 90](bug-narrowed-range-drives-past-max.md)
+- [A new device showed `ok` on a removed one's word](bug-new-device-inherits-a-removed-ones-health.md)
+- [A hold that waited after then was stranded](bug-owed-hold-escapes-plan.md)
+- [`rouse plan` failed on a large site](bug-plan-fails-on-a-large-site.md)
+- [`plan` judged rules on the clock by the old time zone](bug-plan-goes-by-the-old-time-zone.md)
+- [`plan` named the wrong rules on `health`](bug-plan-misjudges-health-rules.md)
+- [plan did not list a firing that followed a rename](bug-plan-omits-firing-after-rename.md)
+- [A point was removed under a prepared branch](bug-point-removed-under-a-promise.md)
+- [A late join of an earlier life shut a device out](bug-refitted-device-stays-refused.md)
+- [A refused edit disabled a rule, and a rollback brought back an order that had been ended](bug-refused-apply-disables-a-rule.md)
+- [Boards with new keys and old flash never joined](bug-rekeyed-board-never-joins.md)
+- [A removed device's part showed applied](bug-removed-device-shows-applied.md)
+- [A new name and cell together dropped a safety hold](bug-rename-and-move-drops-holds.md)
+- [A rule in another building never fired again after a rename](bug-rename-leaves-stale-copy.md)
+- [A rename lost a committed part](bug-rename-loses-a-commit.md)
+- [A part became pending on hardware that never voted](bug-rename-onto-a-promised-name.md)
+- [A rename made a dead device healthy](bug-rename-revives-a-dead-device.md)
+- [A pending part showed applied after a rename](bug-rename-shows-applied.md)
+- [A renamed building's history and alarms vanished](bug-renamed-building-loses-history.md)
+- [Rolling back a first `hardware_id` named a unit that does not exist](bug-rollback-of-an-id-names-no-unit.md)
+- [Rolling back a rename let a replaced unit back in](bug-rollback-of-rename-readmits-old-unit.md)
+- [A site of 1 MB ran a majority out of heap](bug-small-site-exhausts-coordinators.md)
+- [Swapping two rooms' detectors ended the order that disabled one room's rule](bug-swapped-detectors-end-a-disable.md)
+- [A short disable of a template ended a longer one of its rule](bug-template-disable-ends-longer-disable.md)
+- [A template's name stayed unfilled in a string](bug-template-name-in-string.md)
+- [A unit under a new name repeated nonces](bug-unit-under-a-new-name.md)
+- [Two units that swapped ids across buildings both stopped working](bug-units-swapped-across-buildings.md)
+
+### Tests and checks
+
+- [One cell's record ran 17 ms ahead of the others](bug-bench-clock-read-twice.md)
+- [The test bench's rollback made a disk that never was (fixed)](bug-bench-rollback-tears-the-disk.md)
+- [Two checks misjudged commits that waited in a starved log](bug-checks-misjudge-a-starved-log.md)
+- [The check on missed matches saw too much, and too little](bug-checks-raise-false-alarms.md)
+- [`fresh-votes` took a sample within the deadband for a contradiction](bug-deadband-check-sees-a-wipe-as-a-contradiction.md)
+- [An expectation missed a short change](bug-expectation-misses-a-short-change.md)
+- [A later commit was credited to an expected firing that never happened](bug-expects-does-not-fail.md)
+- [independent-check-misjudges](bug-independent-check-misjudges.md)
+- [Random histories with jams lost a match, and recorded some that never were](bug-match-oracle.md)
+- [The seeded simulation recorded faults as worse than they were](bug-soak-excuses-too-much.md)
+- [Tests stepped round a bug](bug-tests-step-round-a-bug.md)
+- [tests-step-round-a-bug, in the independent check](bug-tests-step-round-a-bug-independent-check.md)
+- [A rule lost its turn at a promised point](bug-tests-step-round-a-bug-waiting.md)
+- [Tests that depended on timing](bug-tests-that-race.md)
+- [`rouse verify` passed what it should have failed](bug-verify-is-blind.md)
+
+### Transactions and rules
+
+- [An abort was committed by the next leader](bug-abort-is-committed-by-next-leader.md)
+- [One valid transaction froze its building's leader](bug-chained-lines-freeze-a-leader.md)
+- [A commit came after its sensor had been let go](bug-commit-outlives-its-sensor-lock.md)
+- [A transaction passed an older one, gave way to it and passed it again, without end](bug-convoy-passes-and-gives-way-for-ever.md)
+- [A deadline blamed the bag at which the last round was queued for a moment](bug-deadline-blames-a-moments-queue.md)
+- [A line that takes a token chose before the line above it](bug-early-line-chooses-first.md)
+- [`else` committed although its `if` had become true](bug-else-commits-while-its-if-is-true.md)
+- [`else` ran although the `if` could be true](bug-else-for-a-missing-tuple.md)
+- [An `else` committed although a `none` below a `get` had become false](bug-else-ignores-a-none-below-a-get.md)
+- [An `else` never ran for a value that is not a number](bug-else-never-runs-for-a-non-number.md)
+- [An `else` waited although it could be met](bug-else-tries-one-choice.md)
+- [An `else` could never be met](bug-else-variable-captured.md)
+- [A change of leader can join two cascades](bug-failover-joins-two-cascades.md)
+- [A new leader throttled a short cascade for one that had ended](bug-failover-throttles-a-finished-cascade.md)
+- [Each change of leader gave a loop another 32 free firings](bug-failover-unthrottles-a-loop.md)
+- [An `else` across buildings never ran while its first bag was busy](bug-far-else-starves-on-a-busy-bag.md)
+- [An `else` across buildings never ran while a sensor in its guard kept reporting](bug-far-else-starves-on-a-changing-reading.md)
+- [A gateway that was frozen by turns kept locks until that ended](bug-frozen-gateway-keeps-locks.md)
+- [A join committed with a newer tuple although the oldest could match](bug-join-passes-over-an-older-tuple.md)
+- [A join passed over its oldest choice because of a transaction that came after it](bug-join-sees-a-later-transaction.md)
+- [A key's answer changed at a failover](bug-key-answer-flips.md)
+- [A leader showed a part's state, and an alarm's id, before its log had them](bug-leader-shows-what-is-not-logged.md)
+- [Loops of rules ran free](bug-loop-is-not-throttled.md)
+- [A loop ran free if one of its rules had a variable twice in a line](bug-loop-with-a-variable-twice-runs-free.md)
+- [A new rule missed matches from before its time](bug-new-rule-misses-the-past.md)
+- [A name used again after a `none` crashed every leader](bug-none-variable-used-again.md)
+- [A `none` with one new variable twice stopped the leader](bug-none-with-a-variable-twice.md)
+- [Another gateway's stamp passed as fresh](bug-old-gateway-stamp-passes-as-fresh.md)
+- [A vote for the last leader's part counted for the next leader's](bug-old-ready-counts-for-new-part.md)
+- [An old vote made the leader's loop spin](bug-old-vote-between-late-steps.md)
+- [A rule that wrote a note beside what it reads was throttled as a loop](bug-own-note-throttles-a-rule.md)
+- [A branch in doubt blinds a sensor](bug-reader-in-doubt-blinds-a-sensor.md)
+- [Readers of one fan held up a `safety` rule (open)](bug-readers-of-a-fan-block-a-safety-rule.md)
+- [A rule saw half of a commit](bug-rule-sees-half-a-transaction.md)
+- [Comfort commands held up smoke control](bug-safety-behind-comfort.md)
+- [A safety transaction that had waited for a tuple ranked last](bug-safety-loses-its-head-start.md)
+- [A safety request took its permit after just over 1.5 s](bug-safety-permit-taken-late.md)
+- [A search passes over a tuple with which a line cannot be worked out](bug-search-passes-over-a-fault.md)
+- [Aggregates, labels and settings gave wrong answers at their edges](bug-sequences-at-their-edges.md)
+- [An `rd` of a slot chose before the line above it](bug-slot-read-chooses-first.md)
+- [A slow log aged a vote past two seconds](bug-slow-log-ages-a-vote.md)
+- [A search that could not end kept writers out of its bag for good](bug-stilled-bag-starves-its-writers.md)
+- [A store bag gave a tuple that was not the oldest](bug-store-bag-order.md)
+- [A suspended machine committed on an old vote](bug-suspended-leader-commits-old-vote.md)
+- [A client crashed another building's leader](bug-too-many-lines-for-another-shard.md)
+- [Doors that count in two buildings jammed (partly open)](bug-two-counter-jam.md)
+- [A `safety` rule that waited for a device's health called nobody](bug-unjudged-device-silences-a-safety-rule.md)
+- [One waiting `else` took half a processor](bug-waiting-else-keeps-a-leader-busy.md)
+- [A waiting safety transaction could lose a tuple in another building](bug-waiting-safety-loses-a-far-tuple.md)
+- [A waiting safety request lost its tuple while it regained its head start](bug-waiting-safety-loses-to-comfort.md)
+
+### Upgrades
+
+- [Until an upgrade was finished, a wrong clock still ended a long hold early](bug-hold-ends-early-in-an-upgrade.md)
+- [A leader and its followers differed during an upgrade](bug-leader-and-followers-differ-in-upgrade.md)
+- [Old firmware would have moved an output to the older value](bug-newer-value-lost-on-old-firmware.md)
+- [Some bugs of 0.2.0 lasted until the upgrade was finished](bug-old-bugs-last-through-an-upgrade.md)
+- [A radio driver written for 0.2.0 would have gone unheard](bug-old-radio-driver-unheard.md)
+- [Any upgraded cluster took a disk from before the upgrade for its own](bug-old-release-disk-names-no-cluster.md)
+- [The apply after an upgrade from 0.1.0 ended a safety hold](bug-upgrade-apply-ends-safety-hold.md)
+- [The manual said that events outlast the upgrade from 0.1.0](bug-upgrade-from-0.1.0-expires-events.md)
