@@ -43,6 +43,19 @@ A reading is sent again half way through its time-out. A write never is, because
 
 They are in `docs/guide/bacnet.md`. The start is bound by the 360 samples a second that a gateway may send: 10,000 points need 28 s.
 
+## Figures
+
+`benchmarks/bacnet` runs three coordinators, one gateway and 200 controllers of 45 sensors and 5 outputs, as real processes. The sensors change 200 times a second.
+It times a change from its notification until the API shows it. These runs had a share of 8 cores, on a 32-core machine with a load average of 150 to 185. None has been made on idle cores.
+
+| run | changes timed | p50 | p99 | worst | all 10,000 points stored after |
+|---|---|---|---|---|---|
+| `--seconds 20` | 500 | 17 ms | 45 ms | 66 ms | 35 s |
+| `--seconds 40` | 752 | 28 ms | 83 ms | 146 ms | 48 s |
+| `--seconds 40 --hostile`: one controller stops serving, and one floods | 678 | 31 ms | 121 ms | 164 ms | 48 s |
+
+Every sensor of the sound controllers was right in the store at the end. The gateway used a third of a core and 670 MB.
+
 ## Against other stacks
 
 These were run once, on loopback, and are not in CI. None found a fault.

@@ -9,6 +9,19 @@ that large only on the virtual clock, which charges nothing for them.
 The smallest layout that can answer it has about 50 machines of 8 cores: one for each of the data centres' nine coordinators, one for each eight of the hospitals' coordinators,
 and one for each 130 cells. `benchmarks/separate-machines` lays it out.
 
+## The whole target, on separate machines
+
+129 coordinators in 43 places kept 1,000 buildings and 400,000 devices, at 20,000 firings a second. For 22 of the 40 measured seconds a data centre and one coordinator at each hospital
+had lost their power, and two hospitals their lines. **The p99 misses its target of 250 ms,** `safety` was not measured, and an error in the check `no-silent-miss` left that promise unproved.
+
+| | served | p50 | p99 |
+|---|---|---|---|
+| 39 of the 40 hospitals | 513,966 of 517,588 | 104 ms | 1,840 ms |
+| The clinics | 214,502 of 214,804 | 203 ms | 821 ms |
+
+Most of the late firings came in the ten seconds after the cut. This is one run of `benchmarks/separate-machines` with seed 84, on 68 virtual machines of 4 or 8 cores, with four hospital coordinators on each of theirs.
+Their network used their own cores, their processors differed, and the simulated hardware lagged by 11 ms at p99, all of which adds to the waits.
+
 ## The runs
 
 The first two had 53 machines of 400 cores in all, and the third 68 of 520, with four hospital coordinators on a machine. All had 12 ms between the data centres and 40 ms from them to every site and clinic. The machines' traffic passes through tunnels that use their own cores.
