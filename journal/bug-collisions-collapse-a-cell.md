@@ -15,7 +15,7 @@ With [reservations](bug-jammed-far-cell-misses-firings.md) all six keep every pr
 
 With bursts of loss and slow calls, two runs of twelve still had a lock of just over 30 s. The one that was traced was taken while the whole cell joined, which jams it for over a minute.
 A device was called twice for a "logged", heard that between the calls, and took the second for a prepare. It now ignores that call, as it does one that follows an outcome. Of 31 such runs none then broke a bound.
-`WideRulesTest.andInOneWhoseLossesComeInBursts` has the twelve.
+`WideRulesTest.locksEndInADeepCellWhoseLossesComeInBursts` has the twelve.
 
 **Still open.** Such a cell carries under one firing a second, and past that it serves late. Of 18 runs with slow calls and six pairs in ten hidden, five left firings unserved, eight in all.
 Rough seed 7000086 has a fifth of its frames up to 5 s late, and leaves 15 of 167 unserved. Neither breaks a time bound. `JammedCellTest` has the second as an expected failure.

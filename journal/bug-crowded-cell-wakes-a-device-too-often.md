@@ -17,4 +17,4 @@ With both, the median device gets 6 or 7 calls where it got 11 or 12. The worst 
 
 **Cost.** One wake by timer, to end the mask.
 
-**Tests.** `FieldTest.soItDoesInACellOfAHundredAndTwenty`, with the same limit, seed and workload, and `theLastVotersOfACrowdActWithTheRest`.
+**Tests.** `FieldTest.aRuleOnAHundredAndTwentyActuatorsWakesEachAFewTimes`, with the same limit, seed and workload, and `theLastVotersOfACrowdActWithTheRest`.

@@ -18,4 +18,4 @@ On a device the `rd` of the `else` already orders every later write. An event th
 
 **Cost.** One more search for such an `else`. A taker of a tuple equal to one that its guard found waits for it, through its devices' votes. A leader of 0.2.0 checks nothing.
 
-**Tests.** `PassedChoicesTest.elseCommitsOnlyWhileANoneBelowAGetIsMet` and the four after it. `RacingJoinsTest.soDidAnElseWhoseGuardNamesABagAgain` compares random races with a serial replay.
+**Tests.** `PassedChoicesTest.elseCommitsOnlyWhileANoneBelowAGetIsMet` and the four after it. `RacingJoinsTest.anElseWhoseGuardNamesABagAgainChoseTheOldestTuplesThatItsTurnAllowed` compares random races with a serial replay.

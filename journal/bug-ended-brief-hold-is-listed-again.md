@@ -8,4 +8,4 @@
 
 **Fix.** It is undone. The other bug has since been fixed in another way.
 
-**Test.** `LateHoldTest.oneWhoseAcknowledgementIsLateIsNotListedOnceItHasEnded`.
+**Test.** `LateHoldTest.aHoldWhoseAcknowledgementIsLateIsNotListedOnceItHasEnded`.

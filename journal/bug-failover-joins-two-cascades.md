@@ -18,4 +18,4 @@ To tell them apart, each change in a feed and each owed stage would have to log 
 
 **Cost.** One flag in that message. A leader of 0.2.0 never sets it, so its counts are distrusted as before.
 
-**Tests.** `LoopFailoverTest.norIsOneBetweenTwoBuildingsThatEndedJustBeforeTheChange` guards the fix, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess. `norOneWhoseRuleReadsAnotherBuilding` is the expected failure.
+**Tests.** `LoopFailoverTest.aCascadeBetweenTwoBuildingsThatEndedJustBeforeAFailoverIsNotCountedWithTheNext` guards the fix, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess. `aFinishedCascadeWhoseRuleReadsAnotherBuildingIsNotCountedWithTheNextLeadersFirst` is the expected failure.

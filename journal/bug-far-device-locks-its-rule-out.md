@@ -24,4 +24,4 @@ fan's shard taking about half of the rounds for a trouble of its radio, since th
 That shard excused the rounds, and the others did not hear of it, since it answers before it judges the failure. Its answer now says what it will make of the round, and the home
 passes that on to every branch, its own too. The limit of a tenth of a day holds there as well. The answer's new field is not logged, and 0.2.0 ignores it.
 
-`FarDeviceLockoutTest.soIsOneWhoseRivalIsInTheOtherBuilding` fails without that.
+`FarDeviceLockoutTest.aRuleIsBackOnceItsRivalInTheOtherBuildingStops` fails without that.

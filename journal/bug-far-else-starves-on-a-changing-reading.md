@@ -16,4 +16,4 @@ Sending all of one step's solutions to the next in one round would mend these. T
 
 **Cost.** A `do` that can be met may start one trial and 50 ms later after such a reading.
 
-**Tests.** `BusyBagsTest.anElseCommitsThoughASensorInItsGuardKeepsReporting` guards the fix. `alsoIfBothBagsHaveManyTuples` is expected to fail.
+**Tests.** `BusyBagsTest.anElseCommitsThoughASensorInItsGuardKeepsReporting` guards the fix. `anElseOverTwoBagsOfManyTuplesCommitsThoughASensorInItsGuardKeepsReporting` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `HungDiskTest.itAnswersNobodyFromADirectoryThatItCouldNotReplace`. The revocation was tried only by the bug's script.
+**Test.** `HungDiskTest.aNodeWithAHungDiskAnswersNobodyFromADirectoryThatItCouldNotReplace`. The revocation was tried only by the bug's script.

@@ -8,4 +8,4 @@
 
 **Cost.** None of its own.
 
-**Test.** `HungDiskTest.norDoesARestore`.
+**Test.** `HungDiskTest.aRestoreDoesNotWaitForAHungDisk`.

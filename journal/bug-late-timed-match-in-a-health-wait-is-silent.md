@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RestoredDevicesTest.soDoesATimedOneThatCameAndWentWithoutAGateway`.
+**Test.** `RestoredDevicesTest.aTimedSafetyMatchThatCameAndWentWithoutAGatewayCallsAPerson`.

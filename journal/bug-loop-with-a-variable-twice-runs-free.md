@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `FalseLoopTest.soAreTwoOfWhichOneHasAVariableTwiceInALine`.
+**Test.** `FalseLoopTest.twoRulesOfWhichOneHasAVariableTwiceInALineAreStillALoop`.

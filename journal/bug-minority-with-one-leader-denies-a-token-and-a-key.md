@@ -10,4 +10,4 @@
 
 **Cost.** In such a minority a wrong or revoked token gets 503, not 401. It is refused all the same.
 
-**Test.** `ReturningNodeTest.norDoesAMinorityThatLeadsABuilding`.
+**Test.** `ReturningNodeTest.aMinorityThatLeadsABuildingDeniesNoBuildingOrToken`.

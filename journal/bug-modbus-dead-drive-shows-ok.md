@@ -8,4 +8,4 @@
 
 **Cost.** Samples wait for the first survey.
 
-**Test.** `CommittedWritesTest.ofADeadDriveARestartedGatewaySaysOnlyThatItIsSilent`.
+**Test.** `CommittedWritesTest.aRestartedGatewaySaysOfADeadDriveOnlyThatItIsSilent`.

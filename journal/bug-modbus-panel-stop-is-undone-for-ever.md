@@ -10,4 +10,4 @@
 
 **Cost.** A drive that loses a line in a restart at such a time shows `override`, and is not written again.
 
-**Test.** `HoldsOnFaultyEquipmentTest.aStopAtThePanelIsNotUndoneWhileALaterLineIsIgnored` and `norIsItIfTheDriveFallsSilentMeanwhile`.
+**Test.** `HoldsOnFaultyEquipmentTest.aStopAtThePanelIsNotUndoneWhileALaterLineIsIgnored` and `aStopAtThePanelIsNotUndoneIfTheDriveFallsSilentWhileALineIsIgnored`.

@@ -10,4 +10,4 @@
 
 **Cost.** It brought [modbus-three-lost-writes-keep-a-hold](bug-modbus-three-lost-writes-keep-a-hold.md). A stop at the panel during the three is written over.
 
-**Test.** `CommittedWritesTest.oneThatNeverShowsIsGivenUpAsAnOverride`.
+**Test.** `CommittedWritesTest.aWriteThatNeverShowsIsGivenUpAsAnOverride`.

@@ -10,4 +10,4 @@
 
 **Cost.** A slow drive that already stands at its own limit is written again and again, until its register moves.
 
-**Test.** `CommittedWritesTest.oneThatIsLostAgainAndAgainIsMadeWhenTheDriveTakesWrites`.
+**Test.** `CommittedWritesTest.aWriteThatIsLostAgainAndAgainIsMadeWhenTheDriveTakesWrites`.

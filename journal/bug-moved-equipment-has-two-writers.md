@@ -14,4 +14,4 @@
 
 **A second look.** A timed hold is no pending part, so a move or a removal went ahead. By reading, the gateway ends such a hold by itself, even when it is cut off. Removing the
 equipment would leave its register at the held value for good. `apply` now refuses both until the hold has ended or is released
-(`WiredEditTest.itGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded`). A forced move has [a file of its own](bug-old-gateway-writes-after-a-forced-move.md).
+(`WiredEditTest.equipmentGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded`). A forced move has [a file of its own](bug-old-gateway-writes-after-a-forced-move.md).

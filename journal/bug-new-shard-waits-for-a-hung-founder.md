@@ -14,4 +14,4 @@
 has [noted the founding](bug-founder-dies-before-its-shard-begins.md), but it looked for an entry only on members without a leader. A hung node goes on answering, so the leader stayed in office and never served.
 A heartbeat now also names the groups of which the node has an entry and that it has yet to rejoin. The conditions for going on are unchanged.
 
-**Tests.** `HungDiskTest.aNewBuildingStartsWithoutAFounderThatHadNothingToWriteUntilThen`, `FirstStartTest.norDoesADiskThatHangsAtAnyMomentOfIt`.
+**Tests.** `HungDiskTest.aNewBuildingStartsWithoutAFounderThatHadNothingToWriteUntilThen`, `FirstStartTest.aDiskThatHangsAtAnyMomentOfABuildingsFoundingNeitherStopsItNorLosesAnything`.

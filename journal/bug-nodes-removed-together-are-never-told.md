@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RemovalTest.soDoTwoThatAreRemovedTogether`.
+**Test.** `RemovalTest.twoCoordinatorsThatAreRemovedTogetherBothLearnOfIt`.

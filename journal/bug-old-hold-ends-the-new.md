@@ -8,4 +8,4 @@
 
 **Cost.** None known.
 
-**Tests.** `LongHoldTest.itsEndLeavesAloneARenewalThatWaitsAfterThen`.
+**Tests.** `LongHoldTest.aLongHoldsEndLeavesAloneARenewalThatWaitsAfterThen`.

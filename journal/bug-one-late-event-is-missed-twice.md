@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `LateReadingsTest.soIsOneThatExpiredBeforeTheOtherLineEnded`.
+**Test.** `LateReadingsTest.anEventThatExpiredBeforeTheOtherLineEndedIsMissedOnce`.

@@ -10,4 +10,4 @@
 
 **Cost.** A smaller margin against a file that is made to be heavy. Devices that hold very much may still need more heap to be restored.
 
-**Test.** `LargeBackupTest.soIsOneWhoseSiteIsAsLargeAsTheHeapAllows`.
+**Test.** `LargeBackupTest.aBackupWhoseSiteIsAsLargeAsTheHeapAllowsIsRead`.

@@ -23,6 +23,6 @@ where `BatteryTest` allows 60. Passing over readings would keep both, and was no
 **Fix.** The battery gives way to `safety`, and to nothing else. The roster already tells a gateway which devices `safety` rules name. A bit in the brief now tells the device, which then never saves on its reports.
 A device that still seems to save is told again.
 
-**Test.** `RestlessPointTest.soDoesOneWhoseSmokeReadingIsItselfRestless`, at 4, 10 and 50 samples a second.
+**Test.** `RestlessPointTest.aDetectorWhoseSmokeReadingIsItselfRestlessStillReportsSmokeInTime`, at 4, 10 and 50 samples a second.
 
 **Cost.** Such a sensor empties its battery sooner, under a `battery` alarm. It needs the new firmware. A rule of lower priority on a restless point is still held back with its sensor, as [the limits](../docs/guide/batteries.md#restless-sensors) say.

@@ -10,4 +10,4 @@
 
 **Cost.** New fields in backups and snapshots, from cluster version 3. If no coordinator can be reached then, the device keeps the hold for the minute.
 
-**Test.** `BackupContentsTest.soDoesOneThatHadUnderAMinuteLeft`.
+**Test.** `BackupContentsTest.aTimedHoldThatHadUnderAMinuteLeftGoesOnInANewClusterForThatTime`.

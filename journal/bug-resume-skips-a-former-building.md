@@ -10,4 +10,4 @@
 
 **Cost.** They wait for that one's answer until it times out.
 
-**Test.** `FormerBuildingTest.itIsAmongThePausedAfterAForcedRecovery`.
+**Test.** `FormerBuildingTest.aFormerBuildingIsAmongThePausedAfterAForcedRecovery`.

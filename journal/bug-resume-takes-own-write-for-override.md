@@ -10,4 +10,4 @@
 
 **Cost.** One logged number. A gateway that dies between blanking its state and its welcome still takes the log's word; that is by reading, and writes nothing.
 
-**Tests.** `OverrideTest.norIsOneThatALogOnAnOldDiskHasLost`, and `MovedBackTest` for the other side.
+**Tests.** `OverrideTest.aWriteThatALogOnAnOldDiskHasLostIsNoOverride`, and `MovedBackTest` for the other side.

@@ -11,4 +11,4 @@ put it behind all other work, although a `safety` transaction waited for it alon
 
 **Cost.** A dead device that a `safety` transaction needs is tried at full rate until its silence is reported, which takes at least 1.5 s.
 
-**Test.** `BusyChannelTest.aSafetyVoteIsPressedForUntilItsDeviceIsReportedSilent`, and `WaitingTest.andOneWhoseBagHasChangedManyTimesWithoutBringingItsTuple`.
+**Test.** `BusyChannelTest.aSafetyVoteIsPressedForUntilItsDeviceIsReportedSilent`, and `WaitingTest.aSafetyRequestWhoseBagHasChangedManyTimesWithoutBringingItsTupleStillGoesAhead`.

@@ -22,4 +22,4 @@ before a line above has been worked out with it, as in `get a/store (?n); put a/
 **Cost.** One more round, which wakes no device, for a transaction that aborts on arithmetic. No message changes, so a building that 0.3.0 leads takes part as it is.
 
 **Tests.** `RandomLinesTest.linesThatDivideAbortJustWhereThePlainReadingMeetsAZero` compares drawn lines with a plain interpreter. In `LanguageTest`: `aFaultInALineThatIsBoundBeforeAnIfAboveItAborts`,
-`soDoesAnyLineThatCannotBeWorkedOutWithIt` and `aZeroThatALineAboveRulesOutAbortsNothing`.
+`anyLineThatCannotBeWorkedOutWithTheOldestTupleAborts` and `aZeroThatALineAboveRulesOutAbortsNothing`.

@@ -15,4 +15,4 @@ refuses the firing until `resume`. The bag is fed whole each time, since the cop
 
 **Not covered.** Events are not fed, since `resume` drops them. So a far `safety` rule still raises "may have missed a match" at each pause.
 
-**Tests.** `PausedMatchTest.soDoesOneOnThePausedBuildingsSensorInAnotherBuilding`, and the two tests after it.
+**Tests.** `PausedMatchTest.aSecondMatchOnThePausedBuildingsSensorFiresInAnotherBuildingAfterThePause`, and the two tests after it.

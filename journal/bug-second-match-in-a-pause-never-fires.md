@@ -15,4 +15,4 @@
 **Not covered.** In the pause of a restore, an end that only another building's bag shows is not noted, since that building may not have been loaded yet. The readings that another, paused
 building hears have [a file of their own](bug-second-match-in-a-far-pause-never-fires.md).
 
-**Tests.** `PausedMatchTest`, and `RestoredRulesTest.norDoesItEndAMatchThatHadFired`.
+**Tests.** `PausedMatchTest`, and `RestoredRulesTest.whatABagHoldsUntilItIsLoadedEndsNoMatchThatHadFired`.

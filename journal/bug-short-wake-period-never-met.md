@@ -10,4 +10,4 @@
 
 **Cost.** A site with such a period must change it at its next `apply`. Periods from 0.25 s had worked, after some aborts.
 
-**Tests.** `HeartbeatPolicyTest.soIsAWindowTooShortForAFrameWhereNoCallCanWakeTheDevice`, and `NoWakeReceiverTest.oneWithTheShortestPeriodThatASiteMayHaveIsReached`.
+**Tests.** `HeartbeatPolicyTest.aWindowTooShortForAFrameIsAMistakeWhereNoCallCanWakeTheDevice`, and `NoWakeReceiverTest.aDeviceWithTheShortestPeriodThatASiteMayHaveIsReached`.

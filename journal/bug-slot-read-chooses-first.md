@@ -10,4 +10,4 @@
 
 **Cost.** The upper line's tuple is held while the devices vote. A leader of 0.2.0 names no such points, so the bug lasts for its devices until it is upgraded.
 
-**Test.** `BagOrderTest.soDoesItIfTheLowerReadsASlot`.
+**Test.** `BagOrderTest.theUpperOfTwoLinesThatAnIfTiesTogetherGetsItsOldestThoughTheLowerReadsASlot`.

@@ -15,7 +15,7 @@ If under 0.3 s would be left for the vote, the round wakes nobody, waits, and at
 **Cost.** A rule that copies a reading to another building, where it changes every second, committed 54 times in five minutes at a round trip of 500 ms and now does 40 times. At 560 and 600 ms it committed 55 and 45 times, and now does once.
 Up to 400 ms it does as well as before. A reading that lasts is still followed. No rule on a sensor commits while a log takes over 1.6 s.
 
-**Tests.** `SlowCommitTest`, and `PacingLimitsTest.itsVotesAreFreshAtTheCommitWhateverTheRoundTrip`.
+**Tests.** `SlowCommitTest`, and `PacingLimitsTest.aRestlessSensorsVotesAreFreshAtTheCommitWhateverTheRoundTrip`.
 
 ## What is left is a limit, and is reported
 

@@ -11,4 +11,4 @@ that failed a sync every 5 s would have cost its node the whole history in about
 
 **Cost.** A node asks for each file's size as it starts.
 
-**Tests.** In `HistoryTest`: `norDoSyncsThatFailAndLeaveSmallFiles`, `restartsDoNotPushOutWhatIsKept` and `theLimitHoldsThroughRestarts`.
+**Tests.** In `HistoryTest`: `syncsThatFailAndLeaveSmallFilesDoNotPushOutWhatIsKept`, `restartsDoNotPushOutWhatIsKept` and `theLimitHoldsThroughRestarts`.

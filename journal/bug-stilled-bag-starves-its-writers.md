@@ -20,4 +20,4 @@ once the shard's own work is through. By then the search had begun its next roun
 **Its fix.** A branch that is queued behind a transaction with more than 8 rounds is served as soon as the bag is free. In one run of the bug's script none of 160 puts aborted, and the longest took 0.22 s.
 A writer whose deadline is shorter than one search of a still bag can still abort, as [that fix](bug-far-else-starves-on-a-busy-bag.md) says.
 
-**Tests.** `BusyBagsTest.aSearchThatSafetyWritersKeepUndoingDoesNotKeepTheOthersOut` and `norDoesAnyOfThemWaitOutItsDeadline`.
+**Tests.** `BusyBagsTest.aSearchThatSafetyWritersKeepUndoingDoesNotKeepTheOthersOut` and `noWriterWaitsOutItsDeadlineBehindASearchThatSafetyWritersKeepUndoing`.

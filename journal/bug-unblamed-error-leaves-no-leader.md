@@ -15,4 +15,4 @@ This was first rejected as giving wrong answers. That holds only for some duties
 The test that errors come only once a second now plants its error in the takeover, with the same bounds.
 
 **Still open.** An error in what a leader cannot do without: taking over, logging, or sending. Leaving that out leaves no leader either. Nor is a task named that a duty, a timer or another shard's message only queues,
-unless it is for a rule or a transaction. `InternalErrorTest.norDoesItKeepItsBuildingFromServing` is the expected failure.
+unless it is for a rule or a transaction. `InternalErrorTest.anErrorThatMeetsEveryLeaderDoesNotKeepItsBuildingFromServing` is the expected failure.

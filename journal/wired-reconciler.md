@@ -57,7 +57,7 @@ With 1,000 actuators, each line of a join rebuilt every record and told the shar
 
 | test | change |
 |---|---|
-| `CommittedWritesTest.oneThatNeverShowsIsGivenUpAsAnOverride` | One write, where it demanded three. A value that no write explains is an override at once. |
+| `CommittedWritesTest.aWriteThatNeverShowsIsGivenUpAsAnOverride` | One write, where it demanded three. A value that no write explains is an override at once. |
 | `ReleasedFilesTest.aRegisterThatSomebodyHasChangedMeanwhileIsNotWrittenOver` | The owed write to the other point now waits too, as at any override. |
 | `WiredFanTest.aHungDiskRaisesAnAlarmUntilItReturns` | It no longer demands that the hold stays. The test beside it demands that it ends. |
 | `WriteLeaseTest.aShardThatGrantsNoLeasesIsObeyedWithout` | Gone with the code for shards of 0.2.0. |

@@ -74,7 +74,7 @@ class LimitAlarmTest(test_edits.SmallSite):
         (self.folder / "site/alarms.csv").write_text("alarm,for,point,equals,severity,route,escalate_after,escalate_to\n"
                                                      "smoky,h/smoke,alarm,true,critical,porters,1s,on-call\n")
 
-    def test_it_escalates_to_a_webhook_that_authenticates_and_is_shelved_returns_and_clears(self):
+    def test_a_limit_alarm_escalates_to_a_webhook_that_authenticates_and_is_shelved_returns_and_clears(self):
         pager = HTTPServer(("127.0.0.1", 0), Pager)
         pager.heard = []
         threading.Thread(target=pager.serve_forever, daemon=True).start()

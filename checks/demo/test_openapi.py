@@ -9,7 +9,7 @@ from campus import ROOT, DemoCase
 
 
 class GeneratedClientTest(DemoCase):
-    def test_it_commits_and_reads_and_knows_every_field_of_the_answers(self):
+    def test_a_generated_client_commits_and_reads_and_knows_every_field_of_the_answers(self):
         server = self.told(r"ROUSE_SERVER=([^,]+)")
         project = shutil.copytree(ROOT / "checks/openapi", self.scratch / "project")
         with LOOPBACK.open(server + "/openapi.yaml") as description:

@@ -54,7 +54,7 @@ class WrongClocks(Case):
 
 
 class Drive(unittest.TestCase):
-    def test_it_remembers_a_write_and_reads_it_back(self):
+    def test_the_drive_remembers_a_write_and_reads_it_back(self):
         drive = DriveUnit()
         drive.listen(next(free_ports()))
         with socket.create_connection(("127.0.0.1", drive.port), 60) as connection, connection.makefile("rb") as file:

@@ -203,12 +203,12 @@ class LongHolds(Case):
         self.story.device(11.1, PUMP, "act", "speed", 9)
         self.story.device(30, PUMP, "boot")
 
-    def test_one_that_the_shard_ends_on_time_passes(self):
+    def test_a_long_hold_that_the_shard_ends_on_time_passes(self):
         self.story.fire("(end of hold)", "end", 72.1, ("release", PUMP, "speed"))
         self.story.device(72.2, PUMP, "act", "speed", 0)
         self.breaks()
 
-    def test_one_that_ends_at_a_boot_fails(self):
+    def test_a_long_hold_that_ends_at_a_boot_fails(self):
         self.story.device(30.1, PUMP, "act", "speed", 0)
         self.breaks("long-hold-lasts")
 
@@ -219,15 +219,15 @@ class LongHolds(Case):
             self.story.note("outage", 29 + device_off_s, of="radio", cells=[0], start=29)
         self.story.device(t, PUMP, "act", "speed", 0)
 
-    def test_one_that_neither_its_device_nor_its_shard_could_count_may_be_that_much_late(self):
+    def test_a_long_hold_that_neither_its_device_nor_its_shard_could_count_may_be_that_much_late(self):
         self.ends_after(90, shard_off_s=18, device_off_s=20)
         self.breaks()
 
-    def test_one_that_is_later_than_its_shard_s_outage_explains_fails(self):
+    def test_a_long_hold_that_is_later_than_its_shard_s_outage_explains_fails(self):
         self.ends_after(90, shard_off_s=2, device_off_s=20)
         self.breaks("long-hold-lasts")
 
-    def test_one_that_is_later_than_its_device_s_outage_explains_fails(self):
+    def test_a_long_hold_that_is_later_than_its_device_s_outage_explains_fails(self):
         self.ends_after(90, shard_off_s=18, device_off_s=2)
         self.breaks("long-hold-lasts")
 
@@ -235,7 +235,7 @@ class LongHolds(Case):
         self.ends_after(90, shard_off_s=18, device_off_s=0)
         self.breaks("long-hold-lasts")
 
-    def test_one_that_never_ends_fails(self):
+    def test_a_long_hold_that_never_ends_fails(self):
         self.story.device(100, PUMP, "boot")
         self.breaks("long-hold-lasts")
 

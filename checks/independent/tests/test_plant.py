@@ -227,11 +227,11 @@ class Holds(Case):
         self.lapse(22.2)
         self.breaks()
 
-    def test_one_that_ends_early_fails(self):
+    def test_a_timed_hold_that_ends_early_fails(self):
         self.lapse(21)
         self.breaks("highest-hold-wins")
 
-    def test_one_that_ends_late_fails_though_the_coordinators_were_away(self):
+    def test_a_timed_hold_that_ends_late_fails_though_the_coordinators_were_away(self):
         self.lapse(30)
         self.story.note("outage", 30, of="coordinators", cells=None, start=21)
         self.breaks("highest-hold-wins")

@@ -8,15 +8,15 @@ class ClusterVersion(Case):
         for t, (version, old) in enumerate(seen):
             self.story.note("cluster version", t, version=version, old=old)
 
-    def test_it_rises_after_the_last_upgrade(self):
+    def test_the_version_rises_after_the_last_upgrade(self):
         self.versions((2, ["c1", "c2"]), (2, ["c2"]), (3, []))
         self.breaks()
 
-    def test_it_rises_too_soon(self):
+    def test_the_version_rises_too_soon(self):
         self.versions((2, ["c1", "c2"]), (3, ["c2"]))
         self.breaks("version-waits-for-all")
 
-    def test_it_never_rises(self):
+    def test_the_version_never_rises(self):
         self.versions((2, ["c1", "c2"]), (2, []))
         self.breaks("version-waits-for-all")
 

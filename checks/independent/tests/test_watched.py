@@ -112,7 +112,7 @@ class Stalls(Case):
     def test_a_stalled_commit_that_is_reported_passes(self):
         self.assertEqual([], self.story.verdicts()["stale-votes-are-told"])
 
-    def test_one_that_is_passed_off_as_fresh_fails(self):
+    def test_a_stalled_commit_that_is_passed_off_as_fresh_fails(self):
         self.stale["vote_age_ms"] = 40
         self.stall.update(actions=[], alarms=[])
         self.breaks("stale-votes-are-told")
@@ -121,7 +121,7 @@ class Stalls(Case):
         self.stall["actions"] = []
         self.breaks("stale-votes-are-told")
 
-    def test_it_has_an_alarm_at_safety_and_only_there(self):
+    def test_a_stalled_commit_has_an_alarm_at_safety_and_only_there(self):
         self.stall["alarms"] = []
         self.breaks("stale-votes-are-told")
         self.stale["priority"] = "normal"

@@ -188,7 +188,7 @@ class CommittedWritesTest {
     }
 
     @Test
-    void oneThatNeverShowsIsGivenUpAsAnOverride() {
+    void aWriteThatNeverShowsIsGivenUpAsAnOverride() {
         rig.storesSlowly = true;
         rig.ceiling = 45;
         long part = rig.perform(put(SPEED, 50));
@@ -200,7 +200,7 @@ class CommittedWritesTest {
     }
 
     @Test
-    void oneThatIsLostAgainAndAgainIsMadeWhenTheDriveTakesWrites() {
+    void aWriteThatIsLostAgainAndAgainIsMadeWhenTheDriveTakesWrites() {
         rig.losesWrites = true;
         long part = rig.perform(put(SPEED, 50));
         rig.pass(20_000);
@@ -223,7 +223,7 @@ class CommittedWritesTest {
     }
 
     @Test
-    void ofADeadDriveARestartedGatewaySaysOnlyThatItIsSilent() {
+    void aRestartedGatewaySaysOfADeadDriveOnlyThatItIsSilent() {
         rig.answers = false;
         rig.restart();
         rig.pass(10_000);

@@ -100,7 +100,7 @@ class HoldsOnFaultyEquipmentTest {
     }
 
     @Test
-    void norIsItIfTheDriveFallsSilentMeanwhile() {
+    void aStopAtThePanelIsNotUndoneIfTheDriveFallsSilentWhileALineIsIgnored() {
         rig.deafAt = SPEED;
         rig.perform(put(RUN, 1), put(SPEED, 50));
         rig.pass(5_000);
@@ -158,7 +158,7 @@ class HoldsOnFaultyEquipmentTest {
     }
 
     @Test
-    void soIsACommitWrittenButNoVoteIsGiven() {
+    void whileASensorCannotBeReadACommitIsWrittenButNoVoteIsGiven() {
         fitAProbe();
         long voted = rig.prepare(put(SPEED, 80));
         rig.probeIsBroken = true;

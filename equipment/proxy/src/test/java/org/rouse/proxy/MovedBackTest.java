@@ -23,7 +23,7 @@ class MovedBackTest {
     }
 
     @Test
-    void soItDoesIfThisGatewayWasOnlyCutOff() {
+    void aStopAtThePanelStaysAnOverrideIfThisGatewayWasOnlyCutOff() {
         startElsewhere(true);
         rig.reconnect();
 
@@ -31,7 +31,7 @@ class MovedBackTest {
     }
 
     @Test
-    void soItDoesIfARangeWasEditedMeanwhile() {
+    void aStopAtThePanelStaysAnOverrideIfARangeWasEditedMeanwhile() {
         startElsewhere(false);
         rig.restartWithBlankFlash();
 

@@ -272,7 +272,7 @@ class OverrideTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norIsOneThatALogOnAnOldDiskHasLost(boolean stopped) {
+    void aWriteThatALogOnAnOldDiskHasLostIsNoOverride(boolean stopped) {
         List<KnownOutput> old = List.copyOf(rig.member.getOutputsList());
         rig.perform(put(SPEED, 50));
         rig.member.clearOutputs().addAllOutputs(old).setIncarnation(5);
@@ -285,7 +285,7 @@ class OverrideTest {
     }
 
     @Test
-    void aNewEpochDoesSoToo() {
+    void aStopAtThePanelOutlastsANewEpoch() {
         stopAtThePanel();
         rig.member.setIncarnation(5);
         rig.restart();
@@ -309,7 +309,7 @@ class OverrideTest {
     }
 
     @Test
-    void soDoesOneWhoseShardKnowsOfTheOverrideButOfNoOutputs() {
+    void aGatewayWithoutItsFilesKeepsAnOverrideThoughItsShardKnowsOfNoOutputs() {
         stopAtThePanel();
         rig.pass(2_000);
         rig.outputs = WrittenOutputs.getDefaultInstance();

@@ -74,7 +74,7 @@ class ReadBackTest {
     }
 
     @Test
-    void asSmallAChangeLaterIsAnOverride() {
+    void aLaterChangeAsSmallAsARoundingIsAnOverride() {
         rig.perform(put(SPEED, 81));
         rig.registers[SPEED] = 80;
         rig.pass(2_000);

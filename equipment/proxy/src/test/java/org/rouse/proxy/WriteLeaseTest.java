@@ -71,7 +71,7 @@ class WriteLeaseTest {
     }
 
     @Test
-    void itDoesNotIfSomebodyElseHasMadeThatWrite() {
+    void aHoldDoesNotEndWithoutALeaseIfSomebodyElseHasMadeTheStuckWrite() {
         rig.perform(hold(RUN, 1, 30_000));
         rig.fixedWhileRunning = true;
         rig.perform(put(SPEED, 30));

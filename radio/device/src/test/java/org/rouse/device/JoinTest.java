@@ -74,7 +74,7 @@ class JoinTest {
      * nonce would differ only where their readings do.
      */
     @Test
-    void andWhereOneThatIsGivenAnyNumberOfTimesDoesItRepeatsNoNonce() {
+    void anIncarnationThatIsGivenSoOftenThatItRepeatsACounterRepeatsNoNonce() {
         Rig rig = new Rig();
         Map<Long, Frame> byCounter = new HashMap<>();
         List<List<Frame>> pairs = new ArrayList<>();

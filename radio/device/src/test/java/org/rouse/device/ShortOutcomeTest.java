@@ -54,7 +54,7 @@ class ShortOutcomeTest {
     }
 
     @Test
-    void oneFromANewGatewayCountsOnlyAfterAWholeNumber() {
+    void aShortOutcomeFromANewGatewayCountsOnlyAfterAWholeNumber() {
         rig.tell(prepare(1, 1, put(DAMPER, 70)));
         rig.epoch++;
         rig.tell(shortCommit(1));

@@ -53,7 +53,7 @@ class BusyChannelTest {
     }
 
     @Test
-    void oneThatWasTakenForGoneGetsToVoteAgain() {
+    void aDeviceThatWasTakenForGoneGetsToVoteAgain() {
         cell.fault("a" + BUSY, Fault.Action.JAM, true);
         Transaction command = cell.command(BUSY, BUSY + 1, 1);
         cell.clock.advance(10 * SECOND);

@@ -41,14 +41,14 @@ class StrainTest {
     }
 
     @Test
-    void soDoesOneWhoseTimersAreOnTimeWhileItsMessagesWait() {
+    void aGatewayWhoseTimersAreOnTimeWhileItsMessagesWaitSaysThatItIsBehind() {
         queueUs = 80_000;
         cell.clock.advance(3 * SECOND);
         assertThat(cell.shard.front.strain).isGreaterThan(4);
     }
 
     @Test
-    void itPlansNoMoreTriesAheadOfTheMessagesThatWait() {
+    void aGatewayPlansNoMoreTriesAheadOfTheMessagesThatWait() {
         cell.fault("a0", Fault.Action.JAM, true);
         cell.command(0, 1, 1);
         cell.clock.advance(SECOND / 10);
@@ -60,14 +60,14 @@ class StrainTest {
     }
 
     @Test
-    void oneThatIsOnlyFrozenForMostOfEachPeriodIsNotBehind() {
+    void aGatewayThatIsOnlyFrozenForMostOfEachPeriodIsNotBehind() {
         runsUs = dueUs -> dueUs % 100_000 < 10_000 ? dueUs : dueUs - dueUs % 100_000 + 100_000;
         cell.clock.advance(5 * SECOND);
         assertThat(cell.shard.front.strain).isZero();
     }
 
     @Test
-    void itCallsNoDeviceSilentWhileItIsBehind() {
+    void aGatewayCallsNoDeviceSilentWhileItIsBehind() {
         runsUs = dueUs -> dueUs + 40_000;
         cell.clock.advance(SECOND);
         cell.fault("a0", Fault.Action.JAM, true);

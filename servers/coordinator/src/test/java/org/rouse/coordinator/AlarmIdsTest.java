@@ -11,7 +11,7 @@ import org.rouse.messages.proto.ShardRequest;
 /** People and webhooks remember an alarm by its id, so no later alarm may have it, whatever the log has lost. */
 class AlarmIdsTest {
     @Test
-    void oneThatWasGivenOutAfterTheBackupIsNotUsedAgain() {
+    void anAlarmIdThatWasGivenOutAfterTheBackupIsNotUsedAgain() {
         TestOperator site = new TestOperator(3, 3, 1);
         long saved = raise(site, 1, "b1", "saved");
         List<BackupPiece> backup = site.backUp(1);
@@ -27,7 +27,7 @@ class AlarmIdsTest {
     }
 
     @Test
-    void norIsOneOfAShardThatIsForced() {
+    void anAlarmIdOfAShardThatIsForcedIsNotUsedAgain() {
         TestOperator site = new TestOperator(6, 3, 2);
         String building = site.buildingOn(4, 5, 6);
         long lost = raise(site, 1, building, "lost");

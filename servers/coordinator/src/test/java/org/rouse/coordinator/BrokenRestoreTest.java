@@ -18,7 +18,7 @@ class BrokenRestoreTest {
     private final TestOperator site = new TestOperator(3, 3, 2);
 
     @Test
-    void itsBuildingsNeitherResumeNorAreSavedUntilItIsRunAgain() {
+    void theBuildingsOfABrokenRestoreNeitherResumeNorAreSavedUntilItIsRunAgain() {
         site.commit(1, "b1", "saved");
         List<BackupPiece> backup = site.backUp(1);
         site.wipe(1, 2, 3);
@@ -37,7 +37,7 @@ class BrokenRestoreTest {
     }
 
     @Test
-    void theyResumeAsTheyWereIfItsSiteWasRefused() {
+    void buildingsResumeAsTheyWereIfARestoresSiteWasRefused() {
         Backup refused = withAMistake(rest(site.backUp(1)));
         site.commit(1, "b1", "later");
 
@@ -48,7 +48,7 @@ class BrokenRestoreTest {
     }
 
     @Test
-    void butNotIfAnEarlierRestoreBrokeOff() {
+    void buildingsDoNotResumeAfterARefusedRestoreIfAnEarlierOneBrokeOff() {
         Backup backup = rest(site.backUp(1));
         breakOff(backup);
 

@@ -213,7 +213,7 @@ class FirstStartTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void norDoesADiskThatHangsAtAnyMomentOfIt(int hung) {
+    void aDiskThatHangsAtAnyMomentOfABuildingsFoundingNeitherStopsItNorLosesAnything(int hung) {
         long ledAfterUs = foundingUs();
         int via = hung % 3 + 1;
         for (long afterUs = Math.max(0, ledAfterUs - 3_000); afterUs < ledAfterUs; afterUs += 200) {
@@ -245,7 +245,7 @@ class FirstStartTest {
 
     @ParameterizedTest
     @CsvSource({"1,0", "2,0", "1,400", "2,400", "1,800", "2,800"})
-    void butNotIfAnotherRestartsThenAndMayHaveForgotten(int restarted, long beforeUs) {
+    void aNewBuildingDoesNotServeIfOneFounderDiesAndAnotherRestartsAndMayHaveForgotten(int restarted, long beforeUs) {
         TestOperator site = placeABuilding();
         site.cluster.clock.advance(foundingUs() - beforeUs);
         site.kill(3);
@@ -260,7 +260,7 @@ class FirstStartTest {
     }
 
     @Test
-    void norUntilTheCatalogHasRuledOutASecondFounding() {
+    void aNewBuildingThatHasLostAFounderServesOnlyOnceTheCatalogHasRuledOutASecondFounding() {
         TestOperator site = placeABuilding();
         site.cluster.clock.advance(foundingUs());
         site.cluster.loses = "raft/(catalog)"::equals;

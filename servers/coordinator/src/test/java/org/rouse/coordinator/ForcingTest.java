@@ -189,7 +189,7 @@ class ForcingTest {
     }
 
     @Test
-    void norAreItsOlderFilesPlannedAgainstOrBackedUpAsThoseInForce() {
+    void aForcedCatalogsOlderFilesAreNotPlannedAgainstOrBackedUpAsThoseInForce() {
         TestOperator site = new TestOperator(6, 3, 2);
         String building = site.buildingOn(4, 5, 6);
         SiteFiles newest = Sites.of(
@@ -286,7 +286,7 @@ class ForcingTest {
     }
 
     @Test
-    void alsoOnNodesThatWereDownMeanwhileAndHadSeenTheLostEdits() {
+    void editsAfterAForcedCatalogTakeEffectOnNodesThatWereDownAndHadSeenTheLostEdits() {
         TestOperator site = new TestOperator(6, 3, 2);
         TestCluster cluster = site.cluster;
         String building = site.buildingOn(4, 5, 6);

@@ -31,7 +31,7 @@ class FormerBuildingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void itsOpenAlarmsAndKeysAreRestored(boolean lost) {
+    void aFormerBuildingsOpenAlarmsAndKeysAreRestored(boolean lost) {
         Decision call = call().getAnswer().getDecision();
         site.apply(1, Sites.of(1, ""));
         List<BackupPiece> backup = site.backUp(1);
@@ -68,14 +68,14 @@ class FormerBuildingTest {
     }
 
     @Test
-    void withNeitherItIsInNoBackup() {
+    void aFormerBuildingWithNoAlarmsOrKeysIsInNoBackup() {
         site.apply(1, Sites.of(1, ""));
 
         assertThat(checked(site.backUp(1)).getFormerBuildingsList()).isEmpty();
     }
 
     @Test
-    void itIsAmongThePausedAfterAForcedRecovery() {
+    void aFormerBuildingIsAmongThePausedAfterAForcedRecovery() {
         site.apply(1, Sites.of(1, ""));
         site.kill(1, 2);
         site.waitS(5);

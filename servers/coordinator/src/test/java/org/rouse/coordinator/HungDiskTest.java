@@ -17,7 +17,7 @@ class HungDiskTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void itCountsAsDownSoNoOtherIsSafeToRestart(int hung) {
+    void aNodeWithAHungDiskCountsAsDownSoNoOtherIsSafeToRestart(int hung) {
         int via = hung % 3 + 1;
         site.cluster.disk(hung).setSyncUs(AN_HOUR_US);
         site.waitS(10);
@@ -33,7 +33,7 @@ class HungDiskTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void anApplyDoesNotWaitForIt(int hung) {
+    void anApplyDoesNotWaitForAHungDisk(int hung) {
         int via = hung % 3 + 1;
         site.cluster.disk(hung).setSyncUs(AN_HOUR_US);
         site.waitS(10);
@@ -45,7 +45,7 @@ class HungDiskTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void norDoesARestore(int hung) {
+    void aRestoreDoesNotWaitForAHungDisk(int hung) {
         int via = hung % 3 + 1;
         List<BackupPiece> backup = site.backUp(via);
         site.apply(via, Sites.of(1, "bag b1/more\n"));
@@ -73,7 +73,7 @@ class HungDiskTest {
     }
 
     @Test
-    void itAnswersNobodyFromADirectoryThatItCouldNotReplace() {
+    void aNodeWithAHungDiskAnswersNobodyFromADirectoryThatItCouldNotReplace() {
         site.cluster.disk(3).setSyncUs(AN_HOUR_US);
         site.waitS(10);
         assertThat(site.cluster.node(3).isCutOff()).as("while it is not behind").isFalse();
@@ -86,7 +86,7 @@ class HungDiskTest {
     }
 
     @Test
-    void itCountsAgainOnceItsDiskWrites() {
+    void aNodeCountsAgainOnceItsHungDiskWrites() {
         site.cluster.disk(3).setSyncUs(20_000_000);
         site.waitS(10);
         assertThat(site.cluster.status(1).margin().failuresToSpare()).isZero();

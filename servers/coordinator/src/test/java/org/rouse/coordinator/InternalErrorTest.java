@@ -147,7 +147,7 @@ class InternalErrorTest {
     }
 
     @Test
-    void norDoesAWatch() {
+    void anErrorInAWatchCostsNoLeader() {
         apply("");
         Decisions now = ask(ShardRequest.newBuilder().setWatch(Watch.getDefaultInstance()))
                 .getDecisions();
@@ -239,7 +239,7 @@ class InternalErrorTest {
 
     @Test
     @KnownBug(name = "unblamed-error-leaves-no-leader", failsWith = "answered while the error lasts")
-    void norDoesItKeepItsBuildingFromServing() {
+    void anErrorThatMeetsEveryLeaderDoesNotKeepItsBuildingFromServing() {
         apply("");
         failEachLeaderAsItTakesOver();
         assertAnswered();
@@ -262,7 +262,7 @@ class InternalErrorTest {
     }
 
     @Test
-    void oneThatRepeatsInAVitalDutyHaltsItsBuildingWhichSaysWhyAndComesBackByItself() {
+    void anErrorThatRepeatsInAVitalDutyHaltsItsBuildingWhichSaysWhyAndComesBackByItself() {
         apply(RULE);
         cluster.plantedError = stack -> stack.contains("Sweeps.tick");
         cluster.clock.advance(45 * SECOND_US);

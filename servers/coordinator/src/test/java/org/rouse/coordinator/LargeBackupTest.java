@@ -38,13 +38,13 @@ class LargeBackupTest {
     }
 
     @Test
-    void soIsAShortOneOfManyObjects() throws IOException {
+    void aShortPieceOfManyObjectsIsRefused() throws IOException {
         assertRefused(List.of(page(
                 StorePage.newBuilder().addAllAnswers(Collections.nCopies(100_000, KeyAnswer.getDefaultInstance())))));
     }
 
     @Test
-    void soAreSmallPagesThatNoShardCouldHoldTogether() throws IOException {
+    void smallPagesThatNoShardCouldHoldTogetherAreRefused() throws IOException {
         StorePage.Bag bag = StorePage.Bag.newBuilder()
                 .setName("b1/notes")
                 .addAllEntries(Collections.nCopies(1_000, Protos.data(new Entry(1, Tuple.of(Value.of(1))))))
@@ -59,14 +59,14 @@ class LargeBackupTest {
     }
 
     @Test
-    void soArePagesOfEverMoreBuildings() throws IOException {
+    void pagesOfEverMoreBuildingsAreRefused() throws IOException {
         assertRefused(IntStream.range(0, 20_000)
                 .mapToObj(number -> page(StorePage.newBuilder().setBuilding("b" + number)))
                 .toList());
     }
 
     @Test
-    void soIsASiteThatCouldNotBeLoaded() throws IOException {
+    void aSiteThatCouldNotBeLoadedIsRefused() throws IOException {
         assertRefused(List.of(rest("rules/long.rules", "# a note\n".repeat(50_000))));
     }
 
@@ -79,7 +79,7 @@ class LargeBackupTest {
     }
 
     @Test
-    void soIsOneWhoseSiteIsAsLargeAsTheHeapAllows() throws IOException {
+    void aBackupWhoseSiteIsAsLargeAsTheHeapAllowsIsRead() throws IOException {
         StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand\n");
         StringBuilder points = new StringBuilder("device,point,role,type,initial\n");
         Map<String, String> files = Map.of();

@@ -18,7 +18,7 @@ class LaterBuildingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void itsIdsAreAboveThoseOfEveryLostCluster(int losses) {
+    void aLaterBuildingsIdsAreAboveThoseOfEveryLostCluster(int losses) {
         List<BackupPiece> backup = site.backUp(1);
         TxnId last = addAndCommit();
         for (int loss = 0; loss < losses; loss++) {

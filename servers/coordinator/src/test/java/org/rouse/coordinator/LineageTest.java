@@ -147,7 +147,7 @@ class LineageTest {
     }
 
     @Test
-    void norWhileTheOtherTwoAreDown() {
+    void threeEmptyFoundersDoNotFoundAgainAClusterOfFiveWhileTheOtherTwoAreDown() {
         TestOperator site = grownToFive();
         site.wipe(1, 2, 3);
         site.kill(4, 5);

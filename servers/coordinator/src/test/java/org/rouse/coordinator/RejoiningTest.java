@@ -13,12 +13,12 @@ class RejoiningTest {
     private static final int BUILDINGS = 14;
 
     @Test
-    void itWaitsForNoTimer() {
+    void aNodeThatRejoinsWaitsForNoTimer() {
         assertThat(hasRejoinedAfter(1.5, SimulatedDisk.USUAL_SYNC_US)).isTrue();
     }
 
     @Test
-    void itRejoinsInFiveSecondsOnABusyDisk() {
+    void aNodeRejoinsInFiveSecondsOnABusyDisk() {
         assertThat(hasRejoinedAfter(5, 400_000))
                 .as("rejoined on a busy machine")
                 .isTrue();

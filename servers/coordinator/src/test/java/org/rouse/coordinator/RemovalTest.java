@@ -25,7 +25,7 @@ class RemovalTest {
     }
 
     @Test
-    void soDoTwoThatAreRemovedTogether() {
+    void twoCoordinatorsThatAreRemovedTogetherBothLearnOfIt() {
         TestOperator site = new TestOperator(5, 3, 3);
 
         site.cluster.await(CompletableFuture.allOf(
@@ -44,7 +44,7 @@ class RemovalTest {
     }
 
     @Test
-    void itListsItselfForAsLongAsItHoldsAnything() {
+    void aRemovedCoordinatorListsItselfForAsLongAsItHoldsAnything() {
         TestOperator site = new TestOperator(4, 3, 3);
         site.cluster.losesTo = (node, mailbox) -> node.equals(name(4)) && mailbox.startsWith("raft/");
 
@@ -55,7 +55,7 @@ class RemovalTest {
     }
 
     @Test
-    void itKnowsAfterARestartAndServesWhenItIsAddedAgain() {
+    void aRemovedCoordinatorKnowsItAfterARestartAndServesWhenItIsAddedAgain() {
         TestOperator site = new TestOperator(5, 3, 3);
         site.remove(1, 1);
         site.waitS(5);

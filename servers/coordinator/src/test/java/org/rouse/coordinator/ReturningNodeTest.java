@@ -17,7 +17,7 @@ class ReturningNodeTest {
     private final TestOperator site = new TestOperator(3, 3, 1);
 
     @Test
-    void oneThatIsCutOffDeniesNoBuildingOrToken() {
+    void aNodeThatIsCutOffDeniesNoBuildingOrToken() {
         addABuildingBehindTheBackOfTheThird();
 
         assertThat(site.cluster.node(3).mayLackBuildings()).isTrue();
@@ -31,7 +31,7 @@ class ReturningNodeTest {
     }
 
     @Test
-    void norDoesAMinorityThatLeadsABuilding() {
+    void aMinorityThatLeadsABuildingDeniesNoBuildingOrToken() {
         TestOperator five = new TestOperator(5, 3, 6);
         String kept = five.cluster.node(5).buildings().stream()
                 .filter(building -> five.cluster
@@ -49,7 +49,7 @@ class ReturningNodeTest {
     }
 
     @Test
-    void itIsInDoubtAtEveryMomentUntilItHasTheBuilding() {
+    void aReturningNodeIsInDoubtAtEveryMomentUntilItHasTheNewBuilding() {
         addABuildingBehindTheBackOfTheThird();
         reconnect();
 
@@ -62,7 +62,7 @@ class ReturningNodeTest {
     }
 
     @Test
-    void soIsOneThatHasStoodStillThoughItBelievesThatItLeads() {
+    void aNodeThatHasStoodStillIsInDoubtThoughItBelievesThatItLeads() {
         site.cluster.skippedUs += 2_000_000;
         assertThat(site.cluster.node(1).mayLackBuildings()).isTrue();
 
@@ -72,7 +72,7 @@ class ReturningNodeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 200, 400, 600})
-    void aStatusThatItBeganMeanwhileHasTheBuilding(int waitedMs) {
+    void aStatusThatANodeBeganWhileCutOffHasTheNewBuilding(int waitedMs) {
         addABuildingBehindTheBackOfTheThird();
         CompletableFuture<ClusterStatus> status = site.cluster.node(3).status();
         site.waitS(waitedMs / 1000.0);
@@ -82,7 +82,7 @@ class ReturningNodeTest {
     }
 
     @Test
-    void itTakesNoBackupThatLacksTheBuilding() {
+    void aReturningNodeTakesNoBackupThatLacksTheNewBuilding() {
         addABuildingBehindTheBackOfTheThird();
         site.cluster.withholdsDirectoryFrom = TestCluster.name(3);
         reconnect();

@@ -39,7 +39,7 @@ class SharedStarvationTest {
     }
 
     @Test
-    void soDoesEachOfSeveralThatHadLedWellUntilTheirOwnTroubleCame() {
+    void eachOfSeveralLeadersThatHadLedWellUntilTheirOwnTroubleCameHandsOver() {
         TestCluster cluster = started(3);
         for (int turn = 0; turn < 6; turn++) {
             int starved = steadyLeader(cluster);

@@ -102,7 +102,7 @@ class UpgradeTest {
     }
 
     @Test
-    void afterwardsAnOldReleaseStopsAndSaysWhy() {
+    void afterAnUpgradeAnOldReleaseStopsAndSaysWhy() {
         for (int number = 1; number <= 5; number++) {
             restart(number, NEXT);
         }

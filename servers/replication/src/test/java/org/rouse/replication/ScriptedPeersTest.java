@@ -92,7 +92,7 @@ class ScriptedPeersTest {
     }
 
     @Test
-    void soIsOneWhoseSyncBeganBeforeAnEarlierEntryWasApplied() {
+    void anEntryWhoseSyncBeganBeforeAnEarlierEntryWasAppliedIsReportedOnlyOnceItIsSynced() {
         Append.Builder append = Append.newBuilder()
                 .setPrevious(Models.position(COMMAND_INDEX, TERM))
                 .addEntries(entry().setCommand(ByteString.copyFromUtf8("more")))

@@ -14,7 +14,7 @@ import org.rouse.messages.proto.Urgency;
 class AwaitedTupleTest {
     @ParameterizedTest
     @ValueSource(strings = {"a/fan", "b/fan"})
-    void aSafetyRequestGetsItWhereverItsDeviceIs(String fan) {
+    void aSafetyRequestGetsTheAwaitedTupleWhereverItsDeviceIs(String fan) {
         TestCampus campus = new TestCampus();
         campus.submit("urgent", "get a/store (1); put " + fan + " (\"v\", 1)", Urgency.SAFETY);
         offerToRivals(campus, "get a/store (1)", "a/store");
@@ -23,7 +23,7 @@ class AwaitedTupleTest {
     }
 
     @Test
-    void soDoesASafetyRuleThatTakesItInItsActions() {
+    void aSafetyRuleGetsTheAwaitedTupleThatItTakesInItsActions() {
         TestCampus campus = new TestCampus(
                 "rule r; priority safety; when; rd a/tokens (\"t\"); do; get a/store (1); put b/fan (\"v\", 1); end");
         offerToRivals(campus, "get a/store (1)", "a/store");
@@ -39,7 +39,7 @@ class AwaitedTupleTest {
                 "rd a/tokens (\"t\"); rd b/store (1); put a/fan (\"v\", 1)",
                 "rd a/tokens (\"t\"); get b/store (1); put b/store (2)"
             })
-    void andARequestWhoseTupleComesInAnotherBuilding(String lines) {
+    void aSafetyRequestGetsAnAwaitedTupleThatComesInAnotherBuilding(String lines) {
         for (long oneWayUs : List.of(300, 10_000, 50_000)) {
             TestCampus campus = new TestCampus();
             campus.betweenShardsUs = oneWayUs;
@@ -53,7 +53,7 @@ class AwaitedTupleTest {
     }
 
     @Test
-    void aTupleThatItCannotUseIsNotKeptForIt() {
+    void aTupleThatASafetyRequestCannotUseIsNotKeptForIt() {
         TestCampus campus = new TestCampus();
         campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (?n); if ?n > 1", Urgency.SAFETY);
 
@@ -61,7 +61,7 @@ class AwaitedTupleTest {
     }
 
     @Test
-    void oneThatIsStuckOnSomethingElseKeepsItForTwoLooks() {
+    void aSafetyRequestThatIsStuckOnSomethingElseKeepsTheTupleForTwoLooks() {
         TestCampus campus = new TestCampus();
         campus.submit("urgent", "rd a/tokens (\"t\"); get b/store (?n); get a/store (?n)", Urgency.SAFETY);
 
@@ -69,7 +69,7 @@ class AwaitedTupleTest {
     }
 
     @Test
-    void oneWhoseHomeHasGoneKeepsItForHalfASecond() {
+    void aSafetyRequestWhoseHomeHasGoneKeepsTheTupleForHalfASecond() {
         TestCampus campus = new TestCampus();
         campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
         campus.pass(100);

@@ -96,7 +96,7 @@ class BagOrderTest {
     }
 
     @Test
-    void soDoesItIfTheLowerReadsASlot() {
+    void theUpperOfTwoLinesThatAnIfTiesTogetherGetsItsOldestThoughTheLowerReadsASlot() {
         fill("put a/tokens (4); put a/tokens (3)");
         for (int value : new int[] {4, 5}) {
             campus.submit("put a/slot (\"v\", " + value + ")");

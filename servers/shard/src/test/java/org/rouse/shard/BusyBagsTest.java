@@ -47,7 +47,7 @@ class BusyBagsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"rd", "get"})
-    void soDoesAJoinWhoseOnlyMatchComesLast(String verb) {
+    void aJoinWhoseOnlyMatchComesLastAndAllTheWritersCommit(String verb) {
         TestCampus campus = filled("a/store", "b/store", 50);
         campus.submit("join", verb + " a/store (?room, ?load); rd b/store (?most); if ?load < ?most", Urgency.NORMAL);
         for (int turn = 0; turn < 60; turn++) {
@@ -91,7 +91,7 @@ class BusyBagsTest {
 
     @ParameterizedTest
     @CsvSource({"150, 2000", "400, 2000", "400, 1000", "150, 300"})
-    void norDoesAnyOfThemWaitOutItsDeadline(int size, int deadlineMs) {
+    void noWriterWaitsOutItsDeadlineBehindASearchThatSafetyWritersKeepUndoing(int size, int deadlineMs) {
         TestCampus campus = filled(
                 "a/store",
                 "b/store",
@@ -155,7 +155,7 @@ class BusyBagsTest {
 
     @Test
     @KnownBug(name = "far-else-starves-on-a-changing-reading", failsWith = "while the reading changes")
-    void alsoIfBothBagsHaveManyTuples() {
+    void anElseOverTwoBagsOfManyTuplesCommitsThoughASensorInItsGuardKeepsReporting() {
         assertElseOutrunsTheSensor("a", "b", 50, 50);
     }
 

@@ -156,7 +156,7 @@ class CrowdedCellTest {
     }
 
     @Test
-    void norAreMoreSensorsThanCanVoteWithinTwoSecondsWhateverTheDeadline() {
+    void moreSensorsThanCanVoteWithinTwoSecondsAreNotAskedWhateverTheDeadline() {
         List<ShardReply> reply = submit("rd all a/temp-* (\"v\", < 30)", Urgency.NORMAL, 25_000);
         campus.pass(10);
 

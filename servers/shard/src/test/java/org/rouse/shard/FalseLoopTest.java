@@ -56,7 +56,7 @@ class FalseLoopTest {
                 "rd a/lamp (\"v\", ?n < 500); do; put a/lamp (\"v\", ?n + 1)",
                 "rd a/tokens (_); rd b/lamp (\"v\", ?n < 500); do; put b/lamp (\"v\", ?n + 1)"
             })
-    void oneThatChangesTheValueThatItFollowsIsStillALoop(String lines) {
+    void aRuleThatChangesTheValueThatItFollowsIsStillALoop(String lines) {
         TestCampus campus = new TestCampus("rule r; when; " + lines + "; end");
         campus.pass(10_000);
 
@@ -64,7 +64,7 @@ class FalseLoopTest {
     }
 
     @Test
-    void soAreTwoOfWhichOneHasAVariableTwiceInALine() {
+    void twoRulesOfWhichOneHasAVariableTwiceInALineAreStillALoop() {
         // The count ends it, so that the test ends if nothing slows it.
         TestCampus campus = new TestCampus(
                 "rule part; when; rd a/store (\"pair\", ?n, ?n); do; set a/store (\"pair\", 1, 2); end",

@@ -165,7 +165,7 @@ class InspectionTest {
     }
 
     @Test
-    void soIsOneWhoseLateSampleWasLoggedJustBeforeTheDateJumpedAhead() {
+    void aDeviceIsListedAsChangedIfItsLateSampleWasLoggedJustBeforeTheDateJumpedAhead() {
         gateway.sample("a/co2", 6);
         campus.pass(10_000);
         gateway.lateSample("a/co2", 7, 5_000);

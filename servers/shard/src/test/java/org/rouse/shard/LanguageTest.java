@@ -150,7 +150,7 @@ class LanguageTest {
     }
 
     @Test
-    void andInItsOwn() {
+    void dividingByTheOldestTuplesZeroAbortsInItsOwnBuilding() {
         assertDivisionAborts("a/count");
     }
 
@@ -165,7 +165,7 @@ class LanguageTest {
         "0, 'put a/count (10 / ?n); if ?n > 0; put a/fan (\"v\", 1)'",
         "0, 'put a/count (10 / ?n); rd b/count (_, ?least); if ?n > ?least'"
     })
-    void soDoesAnyLineThatCannotBeWorkedOutWithIt(String oldest, String lines) {
+    void anyLineThatCannotBeWorkedOutWithTheOldestTupleAborts(String oldest, String lines) {
         assertAbortsOn(oldest, lines);
     }
 

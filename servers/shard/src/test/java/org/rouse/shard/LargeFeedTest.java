@@ -36,7 +36,7 @@ class LargeFeedTest {
     }
 
     @Test
-    void soDoesOneWhoseFollowerFellBehindAndAMatchThatLastedDoesNotFireAgain() {
+    void aBagWhoseFollowerFellBehindTravelsInPagesAndAMatchThatLastedDoesNotFireAgain() {
         campus.install(RULE);
         fill(0, 50);
         campus.pass(1_000);
@@ -115,7 +115,7 @@ class LargeFeedTest {
     }
 
     @Test
-    void soIsOneThatOutgrowsItsRoomWhileItIsFollowed() {
+    void aBagThatOutgrowsItsRoomWhileItIsFollowedIsRefusedWithAnAlarm() {
         leaveRoomForAThousand();
         campus.install(RULE);
         fill(0, 1_200);

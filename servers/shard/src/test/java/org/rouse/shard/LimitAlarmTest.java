@@ -132,7 +132,7 @@ class LimitAlarmTest {
     }
 
     @Test
-    void eachOfItsSeverityAndRouteComesFromTheFirstRowThatFitsAndSaysIt() {
+    void anAlarmTakesItsSeverityAndItsRouteFromTheFirstRowThatFitsAndSaysEach() {
         raise();
         assertThat(shown())
                 .singleElement()
@@ -141,7 +141,7 @@ class LimitAlarmTest {
     }
 
     @Test
-    void itIsNotShelvedWithoutAReason() {
+    void anAlarmIsNotShelvedWithoutAReason() {
         raise();
         List<ShardReply> reply = shelve(order(" "), 1_000);
         campus.pass(50);
@@ -149,7 +149,7 @@ class LimitAlarmTest {
     }
 
     @Test
-    void itsCauseEndsWhenTheSiteLosesItsLimit() {
+    void aLimitAlarmsCauseEndsWhenTheSiteLosesItsLimit() {
         raise();
         campus.install();
         campus.pass(500);

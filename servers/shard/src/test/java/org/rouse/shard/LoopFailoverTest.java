@@ -78,13 +78,13 @@ class LoopFailoverTest {
     }
 
     @Test
-    void norIsOneBetweenTwoBuildingsThatEndedJustBeforeTheChange() {
+    void aCascadeBetweenTwoBuildingsThatEndedJustBeforeAFailoverIsNotCountedWithTheNext() {
         assertCountedApart("");
     }
 
     @Test
     @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
-    void norOneWhoseRuleReadsAnotherBuilding() {
+    void aFinishedCascadeWhoseRuleReadsAnotherBuildingIsNotCountedWithTheNextLeadersFirst() {
         assertCountedApart("; rd b/tokens (_)");
     }
 

@@ -19,7 +19,7 @@ class NewerValueTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
-    void theirVotesStandAndTheCommitBringsTheNewerValue(String building) {
+    void slowActuatorsVotesStandAndTheCommitBringsTheNewerValue(String building) {
         begin(building, PUT.replace("a/", building + "/"));
         finish(building, 12);
 

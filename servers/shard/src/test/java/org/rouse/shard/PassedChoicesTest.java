@@ -70,7 +70,7 @@ class PassedChoicesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a/tokens", "b/tokens"})
-    void soDoesOneThatPassesOverMany(String bag) {
+    void aJoinThatPassesOverManyTuplesTakesANewerOneOnlyWhileTheyCannotMatch(String bag) {
         for (long momentUs : List.of(3_000L, 30_000L, 90_000L)) {
             TestCampus campus = new TestCampus();
             fill(
@@ -109,12 +109,12 @@ class PassedChoicesTest {
     }
 
     @Test
-    void evenOneThatTheTakenTupleFits() {
+    void elseCommitsOnlyWhileANoneThatTheTakenTupleFitsIsMet() {
         assertElseWaitsForItsNone("(\"count\", _)", "(\"count\", 200)");
     }
 
     @Test
-    void andOnlyWhileASecondGetHasATupleOfItsOwn() {
+    void elseCommitsOnlyWhileASecondGetHasATupleOfItsOwn() {
         assertOneOfTwoCommits(
                 "put a/store (\"count\", 100); put a/store (\"spare\", 1)",
                 "get a/store (_, _)",
@@ -122,7 +122,7 @@ class PassedChoicesTest {
     }
 
     @Test
-    void andOnlyWhileAnRdBelowAGetHasOne() {
+    void elseCommitsOnlyWhileAnRdBelowAGetHasATupleOfItsOwn() {
         assertOneOfTwoCommits(
                 "put a/store (\"count\", 100); put a/store (\"spare\", 1)",
                 "rd a/store (_, _)",
@@ -136,7 +136,7 @@ class PassedChoicesTest {
             put b/store (1); put b/store (2) | get b/store (?m); get b/store (_) | get b/store (2)
             put a/slot ("v", 1) | get a/slot ("v", ?m); none a/slot ("v", _) | put a/slot ("v", 2)
             """)
-    void theSameHoldsInAnotherBuildingAndOnADevice(String start, String lines, String rival) {
+    void elseCommitsOnlyWhileItsLinesInAnotherBuildingOrOnADeviceAreMet(String start, String lines, String rival) {
         assertOneOfTwoCommits("put a/store (\"count\", 100); " + start, lines, rival);
     }
 

@@ -37,7 +37,7 @@ class RacingJoinsTest {
     }
 
     @Test
-    void soDidAnElseWhoseGuardNamesABagAgain() {
+    void anElseWhoseGuardNamesABagAgainChoseTheOldestTuplesThatItsTurnAllowed() {
         int joins = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             SplittableRandom random = new SplittableRandom(seed);

@@ -102,7 +102,7 @@ class SlowLogTest {
     }
 
     @Test
-    void oneThatWasPreparedOnTopOfAnotherCommitsOnlyIfThatDoes() {
+    void aBranchThatWasPreparedOnTopOfAnotherCommitsOnlyIfThatDoes() {
         campus.gateway("a").mute.add("a/fan");
         campus.submit("put a/fan (\"v\", 1); put b/slot (\"v\", 5)");
         campus.pass(50);
@@ -117,7 +117,7 @@ class SlowLogTest {
     }
 
     @Test
-    void oneThatWasPreparedOnTopOfAnotherKeepsItsVotesHoweverLongAgoThatCommitted() {
+    void aBranchThatWasPreparedOnTopOfAnotherKeepsItsVotesHoweverLongAgoThatCommitted() {
         TestGateway gateway = campus.gateway("a");
         gateway.mute.addAll(List.of("a/fan", "a/lamp"));
         campus.submit("put a/fan (\"v\", 1); put b/fan (\"v\", 1)");

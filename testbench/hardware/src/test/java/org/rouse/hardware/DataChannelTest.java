@@ -165,7 +165,7 @@ class DataChannelTest {
     }
 
     @Test
-    void theirSharesOfFramesArriveTwiceOrUpToFiveSecondsLate() {
+    void theGivenSharesOfFramesArriveTwiceOrUpToFiveSecondsLate() {
         ProbedCell rig = new ProbedCell(new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0.1, 0.3), NEAR);
         List<Long> lateUs = new ArrayList<>();
         for (int i = 0; i < 10_000; i++) {

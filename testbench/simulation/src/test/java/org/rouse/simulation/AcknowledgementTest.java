@@ -34,7 +34,7 @@ class AcknowledgementTest {
     }
 
     @Test
-    void soDoThoseSixHopsOutWhereFramesCollide() {
+    void partsSixHopsOutWhereFramesCollideShowAppliedSoonAfterAPowerCut() {
         Settings.Radio colliding =
                 new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
         assertShownInTime(
@@ -44,7 +44,7 @@ class AcknowledgementTest {
     }
 
     @Test
-    void andThoseOfSuchACellThatIsNearlyFull() {
+    void partsOfANearlyFullCellWhereFramesCollideShowAppliedSoonAfterAPowerCut() {
         Conditions colliding = new Conditions(false, Settings.Radio.DEFAULT.contended(0.3));
         for (long seed = 1; seed <= 20; seed++) {
             assertShownInTime(

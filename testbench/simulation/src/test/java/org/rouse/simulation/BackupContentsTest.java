@@ -54,7 +54,7 @@ class BackupContentsTest {
     }
 
     @Test
-    void soDoesOneThatHadUnderAMinuteLeft() {
+    void aTimedHoldThatHadUnderAMinuteLeftGoesOnInANewClusterForThatTime() {
         shop.commit("hold b1/fan (\"speed\", 7) for 2m as client:permit");
         shop.pass(80);
         byte[] backup = shop.backUp();
@@ -237,7 +237,7 @@ class BackupContentsTest {
     }
 
     @Test
-    void norLongAfterwardsIfTheClocksWereRightAgainAtTheBackup() {
+    void anEpochFromClocksThatWereAheadIsNotRepeatedLongAfterwardsIfTheyWereRightAgainAtTheBackup() {
         shop.stepClocks(Duration.ofDays(40));
         beginAnEpoch();
         shop.stepClocks(Duration.ofDays(-40));

@@ -17,7 +17,7 @@ class CrossedCountersTest {
     private Path folder;
 
     @Test
-    void theyAllCommitThoughEveryDiskIsSlow() throws IOException {
+    void transactionsOnCrossedCountersAllCommitThoughEveryDiskIsSlow() throws IOException {
         Ward ward = new Ward(
                 folder,
                 "bag b1/count holds (0)\nbag b2/count holds (0)\n",

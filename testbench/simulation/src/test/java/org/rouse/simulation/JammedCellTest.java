@@ -36,7 +36,7 @@ class JammedCellTest {
 
     @Test
     @KnownBug(name = "collisions-collapse-a-cell", failsWith = "the firings that were not served")
-    void soAreThoseOfAFullerCellWhereAFifthOfTheFramesComeLate() {
+    void theRoomsOfAFullerCellWhereAFifthOfTheFramesComeLateAreAllServed() {
         Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2).contended(0.3);
         for (long seed = 7_000_086; seed <= 7_000_095; seed++) {
             Scenario scenario = new Conditions(false, radio)

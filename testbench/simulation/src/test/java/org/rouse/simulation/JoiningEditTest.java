@@ -28,7 +28,7 @@ class JoiningEditTest {
     @CsvSource(
             delimiter = '|',
             value = {"9,,|9,0,", "100,60|99,60"})
-    void itIsRefusedUnderABriefHoldUntilThatHasEnded(String was, String is) {
+    void anEditThatMakesADeviceJoinIsRefusedUnderABriefHoldUntilThatHasEnded(String was, String is) {
         site.commit("hold b1/door (\"speed\", 0) for 55s");
         assertRefused(was, is, "so brief a hold");
         assertThat(site.holds()).hasSize(1);
@@ -41,7 +41,7 @@ class JoiningEditTest {
     @CsvSource(
             delimiter = '|',
             value = {"9,,|9,0,", "100,60|99,60"})
-    void soItIsUnderAHoldOnAMomentaryPoint(String was, String is) {
+    void anEditThatMakesADeviceJoinIsRefusedUnderAHoldOnAMomentaryPoint(String was, String is) {
         site.commit("hold b1/door (\"release\", 1)");
         assertRefused(was, is, "a hold on a momentary point");
 
@@ -53,7 +53,7 @@ class JoiningEditTest {
     @CsvSource(
             delimiter = '|',
             value = {"9,,|9,0,", "100,60|99,60"})
-    void andWhileAnEventThatNeverExpiresIsUntaken(String was, String is) {
+    void anEditThatMakesADeviceJoinIsRefusedWhileAnEventThatNeverExpiresIsUntaken(String was, String is) {
         call();
         assertRefused(was, is, "get b1/door (\"call\", _)");
 
@@ -62,7 +62,7 @@ class JoiningEditTest {
     }
 
     @Test
-    void anotherGatewayOrHardwareIdIsSuchAnEditToo() {
+    void anotherGatewayOrHardwareIdCountsAsAnEditThatMakesADeviceJoin() {
         site.commit("hold b1/door (\"release\", 1)");
         for (String slip : List.of("b1/door,b1/gw-2,5,yes,$1", "b1/door,b1/gw,5,yes,00000000000000a1")) {
             Map<String, String> files = new TreeMap<>(files("", "").files());

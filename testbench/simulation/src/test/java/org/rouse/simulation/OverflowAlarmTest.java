@@ -13,7 +13,7 @@ class OverflowAlarmTest {
     private final EditedCampus site = new EditedCampus("b1/button,call,event,number,,,\n", "");
 
     @Test
-    void itStaysUntilItIsAcknowledgedAndComesAgainWithTheNextLoss() {
+    void anOverflowAlarmStaysUntilItIsAcknowledgedAndComesAgainWithTheNextLoss() {
         press(70);
         site.pass(700);
         List<Alarm> raised = site.alarms("b1", "overflow");

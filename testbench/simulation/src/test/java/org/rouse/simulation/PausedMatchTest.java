@@ -69,7 +69,7 @@ class PausedMatchTest {
     }
 
     @Test
-    void soDoesOneThatBeginsUnheardAsThePauseEnds() throws IOException {
+    void aSecondMatchThatBeginsUnheardAsThePauseEndsFiresAfterIt() throws IOException {
         Workshop shop = firedAndPaused("when");
         shop.sample("b1/co2", "ppm", 400);
         shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
@@ -110,7 +110,8 @@ class PausedMatchTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"nothing", "failover here", "failover there", "both paused", "paused again"})
-    void soDoesOneOnThePausedBuildingsSensorInAnotherBuilding(String meanwhile) throws IOException {
+    void aSecondMatchOnThePausedBuildingsSensorFiresInAnotherBuildingAfterThePause(String meanwhile)
+            throws IOException {
         Workshop shop = withAFarRule("normal", "put b2/notes (1)");
         shop.sample("b1/co2", "ppm", 1500);
         shop.pass(10);

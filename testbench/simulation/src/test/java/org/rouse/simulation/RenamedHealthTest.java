@@ -49,14 +49,14 @@ class RenamedHealthTest {
     }
 
     @Test
-    void itsSilenceDoesNotPassToTheUnitThatTakesItsName() {
+    void aDeadDevicesSilenceDoesNotPassToTheUnitThatTakesItsName() {
         site.apply(FAN + SPARE, RULES, Map.of("b1/fan", "b1/spare", "b1/spare", "b1/fan"));
 
         assertHealthStays("b1/fan", "ok", "b1/spare", "silent");
     }
 
     @Test
-    void norDoesItWaitForTheUnitUnderItsFormerName() {
+    void aRenamedDevicesSilenceDoesNotWaitForTheUnitUnderItsFormerName() {
         site.apply(FAN.replace("fan", "blower") + SPARE, RULES, Map.of("b1/blower", "b1/fan"));
         site.device("b1/fan", Action.KILL, false);
         site.pass(20);

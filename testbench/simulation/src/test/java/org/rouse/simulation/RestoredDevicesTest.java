@@ -73,7 +73,7 @@ class RestoredDevicesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norAfterABackupThatHasNoHealth(boolean isBackedUpAgain) {
+    void noRuleOnHealthFiresForWellDevicesAfterABackupThatHasNoHealth(boolean isBackedUpAgain) {
         shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
         restoreWithoutHealth(shop.backUp());
         assertThat(shop.tuples("b1/health")).isEmpty();
@@ -182,7 +182,7 @@ class RestoredDevicesTest {
     }
 
     @Test
-    void soDoesATimedOneThatCameAndWentWithoutAGateway() {
+    void aTimedSafetyMatchThatCameAndWentWithoutAGatewayCallsAPerson() {
         shop.apply(shop.edited(
                 "b2/shelf,b1/gw,5,yes\n", "b2/shelf,b1/gw,5,yes\nb1/slow,b1/gw,60,no\n",
                 "b1/fan,speed,", "b1/slow,v,sensor,number,,\nb1/fan,speed,",
@@ -201,7 +201,7 @@ class RestoredDevicesTest {
     }
 
     @Test
-    void oneThatWasNoMatchCallsNobody() {
+    void aSafetyRuleThatWaitedForHealthAndHadNoMatchCallsNobody() {
         shop.apply(
                 shop.edited("bag b1/purges\n", ON_HEALTH.replace("rule standby\n", "rule standby\npriority safety\n")));
         restoreWithoutHealth(shop.backUp());

@@ -67,7 +67,7 @@ class RestoredPartsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"b1/door (\"mode\", 3)", "b2/shelf (\"box\", 3)"})
-    void norIsOneThatWaitedForItInAnyBuilding(String later) {
+    void aPartInAnyBuildingThatWaitedForAPendingOneIsNotAppliedInANewCluster(String later) {
         commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80); then; put " + later);
         restoreInANewCluster();
         shop.restartLeaderOf("b1");

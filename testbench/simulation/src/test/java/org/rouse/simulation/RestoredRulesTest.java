@@ -185,7 +185,7 @@ class RestoredRulesTest {
     }
 
     @Test
-    void norDoesItEndAMatchThatHadFired() {
+    void whatABagHoldsUntilItIsLoadedEndsNoMatchThatHadFired() {
         shop.commit("put b1/fan (\"speed\", 5)");
         shop.apply(shop.edited("bag b1/purges\n", """
                 bag b1/purges

@@ -66,7 +66,7 @@ class WideRulesTest {
     }
 
     @Test
-    void andInOneWhoseLossesComeInBursts() {
+    void locksEndInADeepCellWhoseLossesComeInBursts() {
         Settings.Radio radio =
                 new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
         for (long seed = 22; seed <= 33; seed++) {

@@ -100,7 +100,7 @@ class WiredEditTest {
     }
 
     @Test
-    void itGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
+    void equipmentGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
         assertThatThrownBy(() -> site.await(
                         site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE)))
                 .hasMessageContaining("its present gateway could still write that after the move");
@@ -124,7 +124,7 @@ class WiredEditTest {
     }
 
     @Test
-    void itGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded() {
+    void equipmentGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded() {
         drive.refusesWrites = false;
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 2m");

@@ -32,7 +32,7 @@ class BlockedBagsTest {
     }
 
     @Test
-    void soDoesAnAttemptOnItThatFailedOfSomethingElse() {
+    void anAttemptOnTheBagThatFailedOfSomethingElseShowsThatItWasHeld() {
         fail("deadline", 10, 20, 30, 45);
         fail("unreachable", 25).passes(Check.NO_BAG_BLOCKED);
     }
@@ -64,7 +64,7 @@ class BlockedBagsTest {
     }
 
     @Test
-    void soDoesANarrowOneThatIsTurnedAwayAtOnce() {
+    void aNarrowRequestThatIsTurnedAwayAtOnceCounts() {
         fail(NARROW, 5_000, "deadline", 10, 20, 30, 45).breaks(Check.NO_BAG_BLOCKED, "turned 4 attempts away");
     }
 

@@ -93,7 +93,7 @@ class BoundsTest {
     }
 
     @Test
-    void norLaterThanFiveSecondsAfterItsDeviceHasActedUnlessItWasOutOfReach() {
+    void aPartMustShowAsAppliedWithinFiveSecondsOfItsDevicesActUnlessThatWasOutOfReach() {
         Story.Txn first =
                 story.txn(1000).put(FAN, story.fresh(tuple("speed", 1))).commit();
         story.line(new RecordLine.ShownApplied(us(6000), first.id, FAN)).passes(Check.SHOWN_IN_TIME);

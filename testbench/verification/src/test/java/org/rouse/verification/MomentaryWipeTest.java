@@ -70,7 +70,7 @@ class MomentaryWipeTest {
     }
 
     @Test
-    void soItIsLateIfThatJoinIs() {
+    void aPartThatActedAndIsDroppedAtItsDevicesNextJoinIsLateIfThatJoinIs() {
         acknowledge(actAndJoinAgainAt(9_000), 20_000).breaks(Check.SHOWN_IN_TIME, "8090 ms after " + FAN);
     }
 

@@ -141,7 +141,7 @@ class DailyWorkTest {
     }
 
     @Test
-    void andOfAnyOtherRuleThatIsTooWideForItsDeadline(@TempDir Path site) throws IOException {
+    void planWarnsOfAnyRuleThatIsTooWideForItsDeadline(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
         Files.writeString(site.resolve("rules/extra.rules"), """
                 rule wide

@@ -50,7 +50,7 @@ class PassingRefusalTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4, 5, 12})
-    void allTheAlarmsAreListedAfterwards(int refusedLooks) throws Exception {
+    void allTheAlarmsAreListedOnceTheBrokerStopsRefusing(int refusedLooks) throws Exception {
         AlarmList alarms = new AlarmList(broker);
         repeat(refusedLooks, () -> alarms.show(alarms(8)));
         mostBytes = Integer.MAX_VALUE;
@@ -61,7 +61,7 @@ class PassingRefusalTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void soTheyAreAfterASecondRefusal(int firstRefusedLooks) throws Exception {
+    void allTheAlarmsAreListedAfterASecondRefusal(int firstRefusedLooks) throws Exception {
         AlarmList alarms = new AlarmList(broker);
         repeat(firstRefusedLooks, () -> alarms.show(alarms(1)));
         mostBytes = Integer.MAX_VALUE;

@@ -44,7 +44,7 @@ class HeartbeatPolicyTest {
     }
 
     @Test
-    void soIsAWindowTooShortForAFrameWhereNoCallCanWakeTheDevice() {
+    void aWindowTooShortForAFrameIsAMistakeWhereNoCallCanWakeTheDevice() {
         assertThatThrownBy(() -> site(PLAIN.replace("b/fan,b/gw,5,yes,", "b/fan,b/gw,0.2,no,"), ""))
                 .hasMessageContainingAll("wake_period_s", "below 0.3 seconds");
         assertThat(site(PLAIN.replace("b/fan,b/gw,5,", "b/fan,b/gw,0.2,"), "").devices())

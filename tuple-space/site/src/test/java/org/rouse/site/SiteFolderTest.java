@@ -37,7 +37,7 @@ class SiteFolderTest {
     }
 
     @Test
-    void soAreTheTablesAndTheSettings() throws IOException {
+    void theTablesAndTheSettingsAreReadWhateverTheLetterCaseOfTheirFiles() throws IOException {
         Files.move(folder.resolve("devices.csv"), folder.resolve("Devices.CSV"));
         Files.move(folder.resolve("site.yaml"), folder.resolve("Site.yml"));
 
@@ -64,7 +64,7 @@ class SiteFolderTest {
     }
 
     @Test
-    void soIsOneThatAProgramSendsAndALinkToNothing() throws IOException {
+    void aPassedOverFileThatAProgramSendsAndALinkToNothingAreMistakes() throws IOException {
         assertThatThrownBy(() -> SiteLoader.load(sent("rules/x.rules.txt"))).hasMessageContaining("are read only from");
 
         Files.createSymbolicLink(

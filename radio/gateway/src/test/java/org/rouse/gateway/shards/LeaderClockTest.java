@@ -8,7 +8,7 @@ class LeaderClockTest {
     private final LeaderClock clock = new LeaderClock(50_000_000, 1_000_000);
 
     @Test
-    void itRunsOnALittleSlowerThanTheGatewaysOwn() {
+    void theCopyOfTheLeadersClockRunsOnALittleSlowerThanTheGatewaysOwn() {
         assertThat(clock.atLeastUs(3_000_000)).isEqualTo(51_998_000);
     }
 

@@ -145,7 +145,7 @@ class HistoryTest {
     }
 
     @Test
-    void norDoSyncsThatFailAndLeaveSmallFiles() {
+    void syncsThatFailAndLeaveSmallFilesDoNotPushOutWhatIsKept() {
         DecisionHistory history = open(5);
         add(history, 1, 1_000);
 
@@ -181,7 +181,7 @@ class HistoryTest {
     }
 
     @Test
-    void soItDoesIfTheProcessEndedBeforeItHeardOfTheFailure() {
+    void decisionsOutlastAPowerCutThoughTheProcessEndedBeforeItHeardOfAFailedSync() {
         Loop dead = new VirtualClock(0);
         DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100, Assertions::fail);
         add(history, 1, 100);
@@ -220,7 +220,7 @@ class HistoryTest {
     }
 
     @Test
-    void itWarnsBeforeItsSizeCutsItsTimeShortAndStopsOnceItHasRoom() {
+    void theHistoryWarnsBeforeItsSizeCutsItsTimeShortAndStopsOnceItHasRoom() {
         DecisionHistory history = open(100);
         history.keep(Duration.ofDays(1), 4);
         int added = 0;

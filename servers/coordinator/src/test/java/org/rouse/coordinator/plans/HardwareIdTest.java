@@ -75,7 +75,7 @@ class HardwareIdTest {
     }
 
     @Test
-    void soDoesUndoingASwapOfNames() {
+    void undoingASwapOfNamesKeepsTheUnits() {
         DeviceSpec installed = replaced(3);
         fan(HardwareId.text(HardwareId.of("a/lamp")), HardwareId.text(Units.hardwareId(installed)));
 
@@ -104,7 +104,7 @@ class HardwareIdTest {
     }
 
     @Test
-    void soDoesUndoingAnIdThatWasAnotherDevicesUnit() {
+    void undoingAnIdThatWasAnotherDevicesUnitGivesTheInstalledUnitBack() {
         DeviceSpec installed = fan("", "");
         install("a/fan,gw,5,yes," + HardwareId.text(HardwareId.of("a/lamp")));
 

@@ -78,7 +78,7 @@ class RationTest {
     }
 
     @Test
-    void soIsOneWhosePartsOverlapTheOthers() {
+    void aFailingRuleWhosePartsOverlapAnothersIsPaced() {
         for (int attempt = 0; attempt < 50; attempt++) {
             fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
             pass(50);

@@ -16,7 +16,7 @@ class BagMapTest {
             .toList();
 
     @Test
-    void itActsAsAnyMapWhicheverNamesHaveNumbers() {
+    void aBagMapActsAsAnyMapWhicheverNamesHaveNumbers() {
         SplittableRandom random = new SplittableRandom(1);
         BagMap<Integer> map = new BagMap<>();
         Map<String, Integer> model = new HashMap<>();

@@ -43,7 +43,7 @@ class OlderStateTest {
     }
 
     @Test
-    void soHasOneInABackupFromBeforeOwners() {
+    void aRuleInABackupFromBeforeOwnersHasStillFired() {
         install(1, OWNED, 3);
         apply(
                 Fact.newBuilder()

@@ -52,7 +52,7 @@ class OutageTest {
     }
 
     @Test
-    void itAgesLoggedAndUnloggedEventsOfADeviceThatWasDownToo() {
+    void anOutageAgesLoggedAndUnloggedEventsOfADeviceThatWasDownToo() {
         eventAndThenOutage();
         sample(Sample.newBuilder()
                 .setNumber(2)

@@ -10,7 +10,7 @@ import org.rouse.messages.proto.Reason;
 
 class WarmUpTest {
     @Test
-    void itCommitsEveryRuleAndGoesThroughAFailover() {
+    void theWarmUpCommitsEveryRuleAndGoesThroughAFailover() {
         List<Decision> decisions = WarmUp.run(() -> false);
 
         assertThat(decisions).anyMatch(decision -> decision.getReason() == Reason.FAILOVER);

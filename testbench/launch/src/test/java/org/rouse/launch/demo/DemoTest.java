@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 class DemoTest {
     @Test
     @Timeout(300)
-    void itShowsTheReadingTheVotesTheCommitAndTheActionsInThatOrder() throws Exception {
+    void theDemoShowsTheReadingTheVotesTheCommitAndTheActionsInThatOrder() throws Exception {
         List<String> lines = new CopyOnWriteArrayList<>();
         Thread watcher = Thread.currentThread();
         AtomicBoolean seenEnough = new AtomicBoolean();

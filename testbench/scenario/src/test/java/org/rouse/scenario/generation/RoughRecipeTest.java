@@ -31,7 +31,7 @@ class RoughRecipeTest {
         "deep, 4, 500, 100, 140",
         "heating-loop, 1, 2, 1, 604800"
     })
-    void eachHasItsUsualSize(String name, int cells, int devices, int rules, int seconds) {
+    void eachRecipeHasItsUsualSize(String name, int cells, int devices, int rules, int seconds) {
         Scenario scenario = RoughWorkload.named(name).orElseThrow().usual(1).generate();
 
         assertThat(scenario.site().gateways()).hasSize(cells);
@@ -42,7 +42,7 @@ class RoughRecipeTest {
 
     @ParameterizedTest
     @EnumSource(RoughWorkload.class)
-    void atAnotherSizeAndUnderOtherConditionsItLoadsAsItWasWritten(RoughWorkload workload, @TempDir Path folder) {
+    void aRecipeAtAnotherSizeAndUnderOtherConditionsLoadsAsItWasWritten(RoughWorkload workload, @TempDir Path folder) {
         Settings.Radio radio = new Settings.Radio(Duration.ofMillis(150), Duration.ofMillis(50), 0, 0).contended(0.3);
         Scenario written = new Conditions(true, radio).imposeOn(new RoughRecipe(workload, 4, 26, 150, 0, 5).generate());
         ScenarioFolder.write(written, folder);

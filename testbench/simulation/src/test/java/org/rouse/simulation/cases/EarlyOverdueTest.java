@@ -23,7 +23,7 @@ class EarlyOverdueTest {
     }
 
     @Test
-    void norIsOneThatWaitedForLessThanItsLeaderDoes(@TempDir Path folder) {
+    void aPartThatWaitedForLessThanItsLeaderDoesIsNotOverdueBeforeItsBound(@TempDir Path folder) {
         Stage stage = withFollowersPausedFor("1200ms", folder);
         CompletableFuture<List<String>> parts = stage.partsAt(22_500, "start");
 

@@ -36,12 +36,12 @@ class FarDeviceLockoutTest {
     }
 
     @Test
-    void soIsOneWhoseLeaderKeptChanging() {
+    void aRuleWhoseLeaderKeptChangingIsBackOnceItsRivalStops() {
         assertBack(giveWay("a", "b", "leader a", 3), 3);
     }
 
     @Test
-    void soIsOneWhoseRivalIsInTheOtherBuilding() {
+    void aRuleIsBackOnceItsRivalInTheOtherBuildingStops() {
         assertBack(giveWay("b", "a", "gateway a/gw", 4), 4);
     }
 

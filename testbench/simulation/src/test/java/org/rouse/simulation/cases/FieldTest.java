@@ -80,12 +80,12 @@ class FieldTest {
     }
 
     @Test
-    void itWakesEachAFewTimes() {
+    void aRuleOnEveryActuatorOfACrowdedCellWakesEachAFewTimes() {
         assertThat(wakeCallsOfACrowdedCell(26)).allMatch(calls -> calls <= MOST_WAKE_CALLS);
     }
 
     @Test
-    void soItDoesInACellOfAHundredAndTwenty() {
+    void aRuleOnAHundredAndTwentyActuatorsWakesEachAFewTimes() {
         assertThat(wakeCallsOfACrowdedCell(120)).as("the wake calls").allMatch(calls -> calls <= MOST_WAKE_CALLS);
     }
 

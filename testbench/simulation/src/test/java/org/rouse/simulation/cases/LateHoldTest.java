@@ -18,7 +18,7 @@ class LateHoldTest {
     Path folder;
 
     @Test
-    void itIsListedForAsLongAsItDrivesTheOutput() {
+    void aLateHoldIsListedForAsLongAsItDrivesTheOutput() {
         long decidedMs = hold().play(60).result("stop").decidedUs() / 1000;
         Stage stage = hold().fault("at: " + (decidedMs + 1) + "ms, do: jam, target: device a/fan, for: 25s");
         CompletableFuture<Integer> late = stage.holdsAt(SENT_MS + 50_000, "a/fan");
@@ -34,7 +34,7 @@ class LateHoldTest {
     }
 
     @Test
-    void oneWhoseAcknowledgementIsLateIsNotListedOnceItHasEnded() {
+    void aHoldWhoseAcknowledgementIsLateIsNotListedOnceItHasEnded() {
         long actedMs =
                 hold().play(60).lines("a/fan", DeviceLine.Event.ACT).get(0).atUs() / 1000;
         Stage stage = hold().fault("at: " + (actedMs + 1) + "ms, do: kill, target: gateway a/gw, for: 32s");
@@ -52,7 +52,7 @@ class LateHoldTest {
                 "kill, target: device a/fan, for: 25s",
                 "kill, target: gateway a/gw, for: 25s"
             })
-    void itLeavesTheListWhenItEnds(String fault) {
+    void aHoldLeavesTheListWhenItEnds(String fault) {
         long decidedMs = hold().play(60).result("stop").decidedUs() / 1000;
         String delay = "at: " + (decidedMs + 1) + "ms, do: " + fault;
         long heldMs = firstActMs(hold().fault(delay));

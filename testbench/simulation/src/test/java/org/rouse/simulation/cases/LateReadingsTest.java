@@ -53,19 +53,19 @@ class LateReadingsTest {
     }
 
     @Test
-    void oneThatCameAfterThatIsNot() {
+    void anEventThatCameAfterTheOtherLineEndedIsNotMissed() {
         Stage stage = call("get", 10).request(15_000, "disarm", 5_000, "get a/mode (\"armed\")");
 
         assertOutcome(stage, List.of(), List.of());
     }
 
     @Test
-    void oneThatExpiredWhileTheOtherLineWentOnIsMissedOnce() {
+    void anEventThatExpiredWhileTheOtherLineWentOnIsMissedOnce() {
         assertOutcome(call("get", 10), List.of("missed"), List.of("missed purge"));
     }
 
     @Test
-    void soIsOneThatExpiredBeforeTheOtherLineEnded() {
+    void anEventThatExpiredBeforeTheOtherLineEndedIsMissedOnce() {
         Stage stage = call("get", 3).request(28_000, "disarm", 5_000, "get a/mode (\"armed\")");
 
         assertOutcome(stage, List.of("missed"), List.of("missed purge"));
@@ -129,7 +129,7 @@ class LateReadingsTest {
     }
 
     @Test
-    void evenForANewLeader() {
+    void aMatchThatPassesToADetectorWhichIsHeardLateFiresOnceUnderANewLeader() {
         Stage stage = new Stage(folder)
                 .device("a/smoke-1", "sensor", "0")
                 .device("a/smoke-2", "sensor", "0")

@@ -21,7 +21,7 @@ class LongHoldTest {
     Path folder;
 
     @Test
-    void itsTimeRunsFromWhenItReachesItsDevice() {
+    void aLongHoldsTimeRunsFromWhenItReachesItsDevice() {
         Played played = new Stage(folder)
                 .actuators("a/fan")
                 .request(6_000, "stop", Priority.SAFETY, HOLD)
@@ -47,7 +47,7 @@ class LongHoldTest {
     }
 
     @Test
-    void aLeaderWithAnotherDateThanTheLastDoesNotEndIt() {
+    void aLeaderWithAnotherDateThanTheLastDoesNotEndALongHold() {
         Played played = new Stage(folder)
                 .actuators("a/fan")
                 .request(3_000, "stop", Priority.SAFETY, HOLD)
@@ -60,7 +60,7 @@ class LongHoldTest {
     }
 
     @Test
-    void itsEndLeavesAloneARenewalThatWaitsAfterThen() {
+    void aLongHoldsEndLeavesAloneARenewalThatWaitsAfterThen() {
         Played played = new Stage(folder)
                 .actuators("a/fan", "a/damper")
                 .device("a/button", "event", "")

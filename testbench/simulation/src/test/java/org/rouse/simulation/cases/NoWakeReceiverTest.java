@@ -15,7 +15,7 @@ class NoWakeReceiverTest {
     }
 
     @Test
-    void oneWithTheShortestPeriodThatASiteMayHaveIsReached() {
+    void aDeviceWithTheShortestPeriodThatASiteMayHaveIsReached() {
         stage.withoutWakeReceiver().wakePeriod("0.3").actuators("a/quick");
         stage.request(20_000, "k", 25_000, "put a/quick (\"v\", 1)");
 

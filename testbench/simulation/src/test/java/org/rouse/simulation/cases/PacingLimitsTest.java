@@ -70,7 +70,7 @@ class PacingLimitsTest {
     }
 
     @Test
-    void soIsThatOfARuleWhichKeepsGivingWay() {
+    void theWasteOfARuleWhichKeepsGivingWayIsLimitedThoughLeadersChange() {
         stage.device("a/smoke", "sensor", "0")
                 .allowanceUa(6_000)
                 .actuators("a/fan")
@@ -131,23 +131,23 @@ class PacingLimitsTest {
     }
 
     @Test
-    void soDoesOneAtARoundTripOfNineTenthsOfASecond() {
+    void aRestlessSensorKeepsToTheBatteryTableAtARoundTripOfNineTenthsOfASecond() {
         followARestlessSensor(450);
     }
 
     @Test
-    void soDoesOneForAWholeHour() {
+    void aRestlessSensorKeepsToTheBatteryTableForAWholeHour() {
         followARestlessSensor(360, 3_600);
     }
 
     @Test
-    void soDoesOneForAWholeHourAtARoundTripOfNearlyASecond() {
+    void aRestlessSensorKeepsToTheBatteryTableForAWholeHourAtARoundTripOfNearlyASecond() {
         followARestlessSensor(470, 3_600);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {250, 300, 330, 340, 400})
-    void itsVotesAreFreshAtTheCommitWhateverTheRoundTrip(int wireDelayMs) {
+    void aRestlessSensorsVotesAreFreshAtTheCommitWhateverTheRoundTrip(int wireDelayMs) {
         followARestlessSensor(wireDelayMs);
     }
 
@@ -177,7 +177,7 @@ class PacingLimitsTest {
     }
 
     @Test
-    void soDoesOneWhoseReadingsSetNothingOffForHalfAnHourAndItsRuleStillFires() {
+    void aSensorWhoseReadingsSetNothingOffForHalfAnHourKeepsToTheBatteryTableAndItsRuleStillFires() {
         stage.device("a/temp", "sensor", "0").actuators("a/valve");
         stage.rules("rule hot\nwhen\n rd a/temp (\"v\", ?x > 5000)\ndo\n put a/valve (\"v\", 1)\nend");
         LongStream.rangeClosed(1, 1_800).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));

@@ -23,7 +23,7 @@ class RestlessPointTest {
 
     @ParameterizedTest
     @ValueSource(ints = {200, 125})
-    void oneThatSavesOnItsReportsHoldsUpNoOtherPoint(int everyMs, @TempDir Path folder) {
+    void aDetectorThatSavesOnItsReportsHoldsUpNoOtherPoint(int everyMs, @TempDir Path folder) {
         assertThat(lateMsBesideARestlessPoint(detector(folder, "normal"), everyMs))
                 .hasSize(FIRES)
                 .allMatch(ms -> ms < 10_000);
@@ -46,7 +46,7 @@ class RestlessPointTest {
 
     @ParameterizedTest
     @ValueSource(ints = {250, 100, 20})
-    void soDoesOneWhoseSmokeReadingIsItselfRestless(int everyMs, @TempDir Path folder) {
+    void aDetectorWhoseSmokeReadingIsItselfRestlessStillReportsSmokeInTime(int everyMs, @TempDir Path folder) {
         Stage stage = detector(folder, "safety");
         for (long atMs = 1_000; atMs < WARM_UP_MS + 10_000; atMs += everyMs) {
             stage.sample(atMs, "a/detector", (atMs < WARM_UP_MS ? 300 : 900) + atMs / everyMs % 50, "");

@@ -39,7 +39,7 @@ class SensorTrustTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a/button", "b/button"})
-    void itAlsoBeginsAgainForADeviceThatHasNoReadingToGiveAtItsBoot(String button) {
+    void whenForBeginsAgainForADeviceThatHasNoReadingToGiveAtItsBoot(String button) {
         Played played = stage.device("a/mode", "actuator", "1")
                 .device(button, "event", "")
                 .actuators("a/lamp")

@@ -15,7 +15,7 @@ class StarvedGatewayTest {
     Path folder;
 
     @Test
-    void aRuleIsBackWithinTenSecondsOfItsRecovery() {
+    void aRuleIsBackWithinTenSecondsOfAStarvedGatewaysRecovery() {
         for (int periodMs = 800; periodMs <= 1_600; periodMs += 50) {
             assertThat(starve(periodMs).commits("press"))
                     .as("the commits once the gateway has recovered")
@@ -25,7 +25,7 @@ class StarvedGatewayTest {
     }
 
     @Test
-    void itsDevicesKeepToTheBatteryTable() {
+    void aStarvedGatewaysDevicesKeepToTheBatteryTable() {
         for (int periodMs = 2_000; periodMs <= 4_000; periodMs += 500) {
             Played played = starve(periodMs);
             assertThat(Verifier.verify(played.scenario(), played.record()).violations())

@@ -50,7 +50,7 @@ class TimeTest {
     }
 
     @Test
-    void itOutlastsAFailoverAndItsReadersBootWhileSomeCoordinatorKeepsTheTime() {
+    void aBadgeOutlastsAFailoverAndItsReadersBootWhileSomeCoordinatorKeepsTheTime() {
         Played played = badgeBehindAClosedGate()
                 .fault("at: 10s, do: kill, target: leader a, for: 5s")
                 .fault("at: 10s, do: kill, target: device a/reader, for: 5s")

@@ -37,7 +37,7 @@ class TimedMissTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"rd a/mode (\"armed\")", "rd b/mode (\"armed\")", "rd clock (\"hour\", in 0..23)"})
-    void norMakesAShortOneLong(String line) {
+    void aSecondLineThatHeldThroughoutDoesNotMakeAShortMatchLong(String line) {
         assertOutcome(smokeFor(8, SMOKE + "; " + line), 0);
     }
 
@@ -98,7 +98,7 @@ class TimedMissTest {
 
     @ParameterizedTest
     @CsvSource({"50, 1", "35, 0"})
-    void soIsOneInAnOutage(int nextMotionS, int missed) {
+    void aLullThatBeginsWithAnEventsEndInAnOutageIsTimedFromThere(int nextMotionS, int missed) {
         Stage stage = rule("none a/pir (\"v\", _); rd a/smoke (\"v\", 1)")
                 .fault(GATEWAY_DOWN)
                 .sample(18_000, "a/pir", 1, "")

@@ -25,7 +25,7 @@ class VainMeetingsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"rd a/mode (1)", "rd b/mode (1)", "none a/mode (0)", "rd a/mode (?m); if ?m > 0"})
-    void aRuleThatWaitsForAStoreTupleLetsItSleepAndFiresOnceThatComes(String line) {
+    void aRuleThatWaitsForAStoreTupleLetsItsDeviceSleepAndFiresOnceThatComes(String line) {
         stage.rules("bag a/mode holds (0)\nbag b/mode\n" + WHEN + line + "\n put a/valve (\"v\", 1)\nend");
         Played played = stage.request(600_000, "auto", 5_000, "get a/mode (0); put a/mode (1); put b/mode (1)")
                 .play(615);
@@ -35,7 +35,7 @@ class VainMeetingsTest {
     }
 
     @Test
-    void soDoesOneWhoseFailingLineMustSeeWhatAnEarlierStepDid() {
+    void aRuleWhoseFailingLineMustSeeWhatAnEarlierStepDidLetsItsDeviceSleep() {
         stage.rules("""
                 bag a/mode holds (0)
                 bag b/offset holds (1)
@@ -67,7 +67,7 @@ class VainMeetingsTest {
     }
 
     @Test
-    void soDoClientsThatKeepAskingForOne() {
+    void clientsThatKeepAskingForAMissingStoreTupleLetTheDeviceSleep() {
         stage.rules("bag a/mode");
         for (long atMs = 10_000; atMs < 600_000; atMs += 10_000) {
             stage.request(atMs, "k" + atMs, 9_000, "rd a/mode (1); put a/valve (\"v\", 1)");
@@ -112,7 +112,7 @@ class VainMeetingsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a/damper", "b/damper"})
-    void soDoesARuleWhoseOtherSuchDeviceIsDead(String damper) {
+    void aRuleWhoseOtherDeviceWithNoReceiverIsDeadKeepsToTheBatteryTable(String damper) {
         stage.actuators(damper).rules(WHEN + " put a/valve (\"v\", 1)\n put " + damper + " (\"v\", 1)\nend");
         Played played = stage.fault("at: 5s, do: kill, target: device " + damper + ", for: 595s")
                 .play(620);
@@ -122,7 +122,7 @@ class VainMeetingsTest {
     }
 
     @Test
-    void oneThatIsNeededShowsSilentWhileItIsDead() {
+    void aDeviceWithNoReceiverThatIsNeededShowsSilentWhileItIsDead() {
         stage.rules(WHEN + " put a/valve (\"v\", 1)\nend").fault("at: 5s, do: kill, target: device a/valve, for: 95s");
         CompletableFuture<List<String>> dead = stage.alarmsAt(60_000);
         CompletableFuture<List<String>> back = stage.alarmsAt(110_000);

@@ -56,12 +56,12 @@ class WaitingTest {
     }
 
     @Test
-    void soDoesOneWhoseTupleIsInAnotherBuilding() {
+    void aSafetyRequestWhoseTupleIsInAnotherBuildingGoesAheadOfOrdinaryWork() {
         awaitPermits("b/permits", 12);
     }
 
     @Test
-    void andOneWhoseBagHasChangedManyTimesWithoutBringingItsTuple() {
+    void aSafetyRequestWhoseBagHasChangedManyTimesWithoutBringingItsTupleStillGoesAhead() {
         for (long atMs = 1_000; atMs < 62_000; atMs += 50) {
             stage.request(atMs, "other" + atMs, Priority.NORMAL, "put a/permits (2)");
         }

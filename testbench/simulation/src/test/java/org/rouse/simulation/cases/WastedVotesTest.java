@@ -104,7 +104,7 @@ class WastedVotesTest {
     }
 
     @Test
-    void soIsOneThatARestlessReadingOutranInAnotherBuilding() {
+    void aRuleThatARestlessReadingOutranInAnotherBuildingIsBackOnceThatSettles() {
         stage.allowanceUa(6_000).device("b/temp", "sensor", "0").device("a/smoke", "sensor", "0");
         stage.path(6, 0.2).actuators("b/far-1", "b/far-2", "b/far-3");
         stage.path(1, 0).allowanceUa(1).actuators("a/damper").sample(2_500, "a/smoke", 1, "");

@@ -34,7 +34,7 @@ class FailingSeedsTest {
     }
 
     @Test
-    void norIsOneThatActedBeforeItWasDropped() {
+    void aPartThatActedBeforeItWasDroppedIsNotCalledLate() {
         assertHolds(9_204_003);
     }
 
@@ -44,7 +44,7 @@ class FailingSeedsTest {
     }
 
     @Test
-    void andHasARecordOfEachBriefMatch() {
+    void aRuleWithTwoLinesOnOneSensorHasARecordOfEachBriefMatch() {
         assertHolds(9_511_248);
     }
 
