@@ -7,6 +7,7 @@ import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
+import org.rouse.messages.proto.LinkRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.TimelineRow;
 
@@ -39,6 +40,12 @@ public final class Figures {
             .thenComparingDouble(BatteryRow::getEstimatedUa)
             .reversed()
             .thenComparing(BatteryRow::getDevice);
+    public static final Comparator<BatteryRow> BY_DEVICE = Comparator.comparing(BatteryRow::getDevice);
+    public static final Comparator<LinkRow> LOSSIEST_FIRST = Comparator.comparing(
+                    (LinkRow link) -> link.getHealth().equals("silent"))
+            .thenComparingInt(LinkRow::getPathLossPercent)
+            .reversed()
+            .thenComparing(LinkRow::getDevice);
     public static final Comparator<LockRow> OLDEST_FIRST =
             Comparator.comparingLong(LockRow::getSinceUs).thenComparing(LockRow::getBag);
     public static final Comparator<TimelineRow> NEWEST_FIRST =

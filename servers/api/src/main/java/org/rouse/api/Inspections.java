@@ -23,11 +23,14 @@ import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspect.View;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.PointStateRow;
 import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.SettingRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TimelineRow;
+import org.rouse.messages.proto.ZoneRow;
+import org.rouse.rules.Names;
 
 /**
  * The lists that the console shows. Each leader sends its own first rows, and the first rows of them all are the answer.
@@ -38,6 +41,7 @@ final class Inspections {
     private static final int MOST_ROWS = 1_000;
     private static final int LONGEST_TEXT = 500;
     private static final long LONGEST_WITHIN_MS = Duration.ofDays(1).toMillis();
+    private static final long LONGEST_DUE_MS = Duration.ofDays(3_660).toMillis();
     static final long PATIENCE_MS = 800;
     static final int FIRST_BYTES = 48 << 10;
     private static final int USUAL_ROW_BYTES = 192;
@@ -95,7 +99,42 @@ final class Inspections {
     }
 
     void batteries(Call call) {
-        list(call, View.BATTERIES, Inspection::getBatteriesList, Figures.WORST_FIRST);
+        RequestFields query = listQuery(call, "due_within_ms", "after");
+        boolean onlyDue = query.has("due_within_ms");
+        if (query.has("after") && !onlyDue) {
+            throw Rejection.invalid(
+                    "after needs due_within_ms, since only the batteries that are due come in order of name");
+        }
+        list(
+                call,
+                query,
+                View.BATTERIES,
+                Inspection::getBatteriesList,
+                onlyDue ? Figures.BY_DEVICE : Figures.WORST_FIRST);
+    }
+
+    void links(Call call) {
+        list(call, View.LINKS, Inspection::getLinksList, Figures.LOSSIEST_FIRST);
+    }
+
+    void zones(Call call) {
+        list(call, View.ZONES, Inspection::getZonesList, Comparator.comparing(ZoneRow::getName), "after", "under");
+    }
+
+    void points(Call call, PointUnits units) {
+        RequestFields query = listQuery(call, "after", "after_point", "under");
+        call.await(
+                units.lookUp(),
+                known -> list(
+                        call,
+                        query,
+                        View.POINTS,
+                        all -> all.getPointsList().stream()
+                                .map(row -> row.toBuilder()
+                                        .setUnit(known.unit(row.getDevice(), row.getPoint()))
+                                        .build())
+                                .toList(),
+                        Comparator.comparing(PointStateRow::getDevice).thenComparing(PointStateRow::getPoint)));
     }
 
     void timelines(Call call) {
@@ -199,14 +238,37 @@ final class Inspections {
 
     private <T extends Message> void list(
             Call call, View view, Function<Inspection, List<T>> rows, Comparator<T> order, String... extras) {
-        RequestFields query = call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
+        list(call, listQuery(call, extras), view, rows, order);
+    }
+
+    private static RequestFields listQuery(Call call, String... extras) {
+        return call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
                 .toList());
+    }
+
+    /** Empty for the whole site. */
+    private static String zone(RequestFields query) {
+        return bounded("under", query.optionalText("under")).replaceFirst("/$", "");
+    }
+
+    /** Null for all. */
+    private static @Nullable String building(RequestFields query) {
+        String named = query.optionalText("building");
+        String ofZone = Names.building(zone(query));
+        if (!zone(query).isEmpty() && named != null && !named.equals(ofZone)) {
+            throw Rejection.invalid("under names a zone of another building; leave building out");
+        }
+        return zone(query).isEmpty() ? named : ofZone;
+    }
+
+    private <T extends Message> void list(
+            Call call, RequestFields query, View view, Function<Inspection, List<T>> rows, Comparator<T> order) {
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
         Inspect.Builder whole = request(view, query, limit);
         // Several buildings have shares of one cell, so those rows cannot be cut short.
         int sharers = view == View.CELLS
                 ? 1
-                : Buildings.chosen(coordinator, query.optionalText("building")).size();
+                : Buildings.chosen(coordinator, building(query)).size();
         PageMerge<T> merge = new PageMerge<>(order, whole.getLimit(), sharers);
         Followup followup = new Followup(
                 whole.build(),
@@ -231,6 +293,9 @@ final class Inspections {
                 .setSearch(bounded("search", query.optionalText("search")))
                 .setAfter(bounded("after", query.optionalText("after")))
                 .setChangedWithinMs(query.number("changed_within_ms", 0, LONGEST_WITHIN_MS))
+                .setUnder(zone(query))
+                .setAfterPoint(bounded("after_point", query.optionalText("after_point")))
+                .setDueWithinMs(query.number("due_within_ms", 0, LONGEST_DUE_MS))
                 .setLimit(limit + 1);
     }
 
@@ -270,7 +335,7 @@ final class Inspections {
 
     private void gather(
             Call call, RequestFields query, Inspect.Builder inspect, Followup followup, Consumer<Gathered> then) {
-        String only = query.optionalText("building");
+        String only = building(query);
         boolean inDoubt = only == null && coordinator.mayLackBuildings();
         List<String> buildings = Buildings.chosen(coordinator, only);
         Map<String, ShardReply> replies = new LinkedHashMap<>();
@@ -278,6 +343,9 @@ final class Inspections {
             Inspection.Builder all = Inspection.newBuilder();
             List<String> missing = new ArrayList<>();
             replies.forEach((building, reply) -> {
+                if (reply.hasNotFound() && !inspect.getUnder().isEmpty()) {
+                    throw Rejection.of(reply);
+                }
                 Inspection share = reply.getInspection();
                 long total = all.getTotal() + share.getTotal();
                 long nowUs = Math.max(all.getNowUs(), share.getNowUs());

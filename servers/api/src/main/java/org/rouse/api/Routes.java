@@ -26,7 +26,9 @@ final class Routes {
     private final Coordinator coordinator;
     private final ResponseRoom responses;
     private final Metrics metrics;
-    private final Console console = new Console();
+    private final Console console;
+    private final PeerOrigins peers;
+    private final PointUnits units;
     private final LateRequests late = new LateRequests();
     private final RequestGate gate;
     private final HealthRoutes health;
@@ -38,6 +40,9 @@ final class Routes {
 
     Routes(Coordinator coordinator, ApiLimits limits) throws IOException {
         this.coordinator = coordinator;
+        peers = new PeerOrigins(coordinator);
+        console = new Console(peers);
+        units = new PointUnits(coordinator);
         gate = new RequestGate(coordinator, limits.requestsPerSecond());
         responses = new ResponseRoom(limits.responseBytes(), System::nanoTime);
         metrics = new Metrics(responses);
@@ -65,6 +70,7 @@ final class Routes {
         Function<Call, Mending> mending = call -> new Mending(gate.clusterFor(call));
         Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call));
         Router router = Router.router(vertx);
+        router.route().handler(peers::admit);
 
         router.post("/v1/transactions")
                 .handler(admitting(
@@ -115,6 +121,15 @@ final class Routes {
         router.get("/v1/batteries")
                 .handler(
                         forRole(VIEWER, (call, token) -> inspections.apply(call).batteries(call)));
+        router.get("/v1/links")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).links(call)));
+        router.get("/v1/zones")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).zones(call)));
+        router.get("/v1/points")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).points(call, units)));
         router.get("/v1/cells")
                 .handler(
                         forRole(VIEWER, (call, token) -> inspections.apply(call).cells(call)));

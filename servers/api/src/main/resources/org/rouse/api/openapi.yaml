@@ -220,6 +220,7 @@ paths:
         - {$ref: "#/components/parameters/OnlyBuilding"}
         - {$ref: "#/components/parameters/Rows"}
         - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Under"}
       responses:
         "200":
           description: What the leaders that answered know.
@@ -256,10 +257,56 @@ paths:
         - {$ref: "#/components/parameters/Search"}
         - {$ref: "#/components/parameters/OnlyBuilding"}
         - {$ref: "#/components/parameters/Rows"}
+        - {name: due_within_ms, in: query, description: "Only those that are low or due so soon. They come in order of name, and take after.", schema: {type: integer, format: int64, minimum: 1}}
+        - {$ref: "#/components/parameters/After"}
       responses:
         "200":
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batteries"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/links:
+    get:
+      operationId: listLinks
+      summary: Radio links, those of silent devices first and then those that lose the most frames.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Links"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/zones:
+    get:
+      operationId: listZones
+      summary: The zones and devices directly under a zone, by name. Without one, the buildings.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {$ref: "#/components/parameters/Under"}
+        - {$ref: "#/components/parameters/After"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Zones"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/points:
+    get:
+      operationId: listPoints
+      summary: Points, by device and then by name. It wakes no device.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {$ref: "#/components/parameters/Under"}
+        - {name: after, in: query, description: The last device of the page before., schema: {type: string, maxLength: 500}}
+        - {name: after_point, in: query, description: The last point of the page before., schema: {type: string, maxLength: 500}}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Points"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/cells:
     get:
@@ -656,6 +703,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     Search: {name: search, in: query, description: Words that must all occur in a row., schema: {type: string, maxLength: 500}}
+    Under: {name: under, in: query, description: "A building, floor, room or device. Only its building is asked.", schema: {type: string, maxLength: 500}}
     OnlyBuilding: {name: building, in: query, schema: {type: string}}
     Rows: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
     After: {name: after, in: query, description: The last name of the page before., schema: {type: string, maxLength: 500}}
@@ -793,6 +841,55 @@ components:
         counted_s: {type: integer, format: int64}
         drained_by: {type: string, nullable: true}
         drained_share: {type: number}
+        fitted: {type: string, nullable: true, description: "Its label battery_fitted, such as 2027-01-05."}
+        due: {type: string, nullable: true, description: The day on which a battery that was fitted then should run out.}
+    Links:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/LinkRow"}}}}
+    LinkRow:
+      type: object
+      properties:
+        device: {type: string}
+        cell: {type: string}
+        health: {type: string}
+        hops: {type: integer, description: Zero for a silent device whose way was never learnt. Its losses then mean nothing.}
+        loss_percent: {type: integer, description: On each hop.}
+        path_loss_percent: {type: integer, description: Over all its hops.}
+    Zones:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/ZoneRow"}}}}
+    ZoneRow:
+      type: object
+      properties:
+        name: {type: string}
+        is_device: {type: boolean}
+        devices: {type: integer}
+        not_ok: {type: integer, description: How many of its devices have another health than ok.}
+        held: {type: integer, description: How many of its devices have a hold.}
+    Points:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/PointStateRow"}}}}
+    PointStateRow:
+      type: object
+      properties:
+        device: {type: string}
+        point: {type: string}
+        role: {type: string, enum: [sensor, actuator, event, slot]}
+        type: {type: string, enum: [number, boolean, string]}
+        min: {type: number, nullable: true}
+        max: {type: number, nullable: true}
+        unit: {type: string, nullable: true, description: "Its label unit. Null also while this coordinator has yet to read the site's files."}
+        value: {nullable: true, description: "A sensor's reading, or an actuator's output in force."}
+        base: {nullable: true, description: What a held output falls back to.}
+        standing: {nullable: true, description: Where an output of wired equipment was last read to stand.}
+        health: {type: string}
+        observed: {type: boolean, description: False while the value is only the last that was known.}
+        as_of_us: {$ref: "#/components/schemas/TimeUs"}
+        pending: {type: integer, description: How many commits its device has yet to confirm.}
+        holds: {type: array, description: The most urgent first., items: {$ref: "#/components/schemas/HoldRow"}}
     Cells:
       allOf:
         - {$ref: "#/components/schemas/Listed"}

@@ -9,6 +9,7 @@ import org.rouse.messages.Figures;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.LinkRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.Totals;
@@ -119,7 +120,12 @@ class ConsoleTest extends ApiFixture {
 
     @Test
     void aRequestPastTheLimitsReachesNoShard() throws Exception {
-        for (String path : List.of("devices?limit=1001", "rules?search=" + "x".repeat(501), "locks?after=a")) {
+        for (String path : List.of(
+                "devices?limit=1001",
+                "rules?search=" + "x".repeat(501),
+                "locks?after=a",
+                "batteries?after=a",
+                "zones?under=b1/f1&building=b2")) {
             assertThat(get("/v1/" + path).get().statusCode()).as(path).isEqualTo(400);
         }
         assertThat(get("/v1/batteries?building=b9").get().statusCode()).isEqualTo(404);
@@ -136,9 +142,42 @@ class ConsoleTest extends ApiFixture {
                         .orElseThrow())
                 .startsWith("default-src 'none'")
                 .doesNotContain("unsafe");
-        for (String path : List.of("/console/..%2Fopenapi.yaml", "/console/nothing.js")) {
+        for (String path : List.of("/console/..%2Fopenapi.yaml", "/console/nothing.js", "/console/uPlot.d.ts")) {
             assertThat(get(path).get().statusCode()).as(path).isEqualTo(404);
         }
+    }
+
+    @Test
+    void theChartLibraryIsServedFromItsJar() throws Exception {
+        assertThat(get("/console/uPlot.esm.js").get().body()).contains("uPlot as default");
+    }
+
+    @Test
+    void thePageMayCallOnlyTheOtherCoordinators() throws Exception {
+        assertThat(get("/console/")
+                        .get()
+                        .headers()
+                        .firstValue("content-security-policy")
+                        .orElseThrow())
+                .endsWith("connect-src 'self' https://peer.example");
+    }
+
+    @Test
+    void theLinksOfSilentDevicesComeFirstAndThenTheLossiest() throws Exception {
+        var answer = get("/v1/links");
+        shardAnswers(Inspection.newBuilder()
+                .addLinks(LinkRow.newBuilder().setDevice("b1/lossy").setPathLossPercent(40))
+                .addLinks(LinkRow.newBuilder().setDevice("b1/good").setPathLossPercent(1)));
+        shardAnswers(Inspection.newBuilder()
+                .addLinks(LinkRow.newBuilder().setDevice("b2/dead").setHealth("silent")));
+
+        assertThat(answer.get().body()).containsSubsequence("b2/dead", "b1/lossy", "b1/good");
+    }
+
+    @Test
+    void aZoneIsAskedOfItsOwnBuildingAlone() throws Exception {
+        assertThat(get("/v1/zones?under=b2/f1/").get().body()).contains("\"missing\":[\"b2\"]");
+        assertThat(cluster.asked).hasSize(1);
     }
 
     private void shardAnswers(Inspection.Builder share) throws InterruptedException {

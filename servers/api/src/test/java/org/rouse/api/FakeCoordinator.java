@@ -258,6 +258,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public List<String> peerUrls() {
+        return List.of("https://peer.example:443", "", "https://odd; script-src *");
+    }
+
+    @Override
     public boolean isCutOff() {
         return cutOff;
     }

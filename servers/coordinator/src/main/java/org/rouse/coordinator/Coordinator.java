@@ -39,6 +39,9 @@ public interface Coordinator {
     /** The same cluster, which records a reason with each write. The reason is asked for at the write, on any thread. */
     Coordinator because(Supplier<String> why);
 
+    /** Where the other coordinators served the API when this node last heard them, however long ago. */
+    List<String> peerUrls();
+
     /** Whether this node reaches too few of the others to know how things stand. */
     boolean isCutOff();
 

@@ -277,6 +277,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public List<String> peerUrls() {
+        return hosting.peers().lastApiUrls();
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return StatusSurvey.take(hosting);
     }

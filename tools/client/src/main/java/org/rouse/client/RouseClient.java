@@ -278,6 +278,35 @@ public final class RouseClient {
         return page("/v1/batteries?limit=" + limit + "&search=" + encode(search), Battery.class);
     }
 
+    /** The batteries that are low or should run out within this time, in order of their devices' names, after this one. */
+    public Rows<Battery> batteriesDue(Duration within, String search, String after, int limit) {
+        return page(
+                "/v1/batteries?due_within_ms=" + Math.max(1, within.toMillis()) + "&limit=" + limit + "&after="
+                        + encode(after) + "&search=" + encode(search),
+                Battery.class);
+    }
+
+    /** The links of silent devices, and then those that lose the most frames. */
+    public Rows<LinkQuality> links(String search, int limit) {
+        return page("/v1/links?limit=" + limit + "&search=" + encode(search), LinkQuality.class);
+    }
+
+    /** What lies directly under a zone, in order of name, after this one. Under the empty name lie the buildings. */
+    public Rows<ZoneSummary> zones(String under, String after, int limit) {
+        return page(
+                "/v1/zones?limit=" + limit + "&under=" + encode(under) + "&after=" + encode(after), ZoneSummary.class);
+    }
+
+    /** The points of a zone or device, in order of device and name, after this one. */
+    public Rows<PointState> points(String under, String search, @Nullable PointState after, int limit) {
+        return page(
+                "/v1/points?limit=" + limit + "&under=" + encode(under) + "&search=" + encode(search)
+                        + (after == null
+                                ? ""
+                                : "&after=" + encode(after.device()) + "&after_point=" + encode(after.point())),
+                PointState.class);
+    }
+
     /** Devices in order of name, after this one; with a time, only those that may have changed within it. */
     public Rows<Device> devices(@Nullable String building, String after, int limit, @Nullable Duration changedWithin) {
         String within = changedWithin == null ? "" : "&changed_within_ms=" + Math.max(1, changedWithin.toMillis());

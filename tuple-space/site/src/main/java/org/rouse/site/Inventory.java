@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.BatteryLabel;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 import org.rouse.tuples.BatteryRation;
@@ -155,11 +156,22 @@ final class Inventory {
                 hardwareIds.read(row, mistakes.stricter()),
                 null);
         warnOfASmallAllowance(device, row);
+        warnOfAnUnreadableBatteryDate(device, row);
         protocols.forEach(protocol -> protocol.addDevice(name, row));
         mistakes.stricter().cell(DEVICES, row, () -> reachable(row, device), device);
         if (!name.isEmpty()) {
             devices.put(name, device);
         }
+    }
+
+    private void warnOfAnUnreadableBatteryDate(SiteDevice device, Row row) {
+        BatteryLabel.in(device.labels())
+                .filter(label -> BatteryLabel.date(label).isEmpty())
+                .ifPresent(label -> warnings.add(
+                        DEVICES,
+                        row.line(),
+                        "battery_fitted " + Names.quoted(label)
+                                + " is not a date such as 2027-01-05, so this battery has no due date"));
     }
 
     /** A period of zero stands for one that is a mistake already. */

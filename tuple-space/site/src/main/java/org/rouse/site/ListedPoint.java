@@ -5,14 +5,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A row of points.csv, for a client that has only that table. A write from BACnet holds the point for {@code openFor}, which is zero unless it is open. */
 public record ListedPoint(String device, Point point, Duration openFor) {
     /** The table is that of a site in force, so it has been checked. */
     public static List<ListedPoint> readAll(String table) {
+        List<ListedPoint> points = new ArrayList<>();
+        readEach(table, points::add);
+        return points;
+    }
+
+    public static void readEach(String table, Consumer<ListedPoint> reader) {
         SiteFindings ignored = new SiteFindings();
         OpenPoints open = new OpenPoints(ignored);
-        List<ListedPoint> points = new ArrayList<>();
         Inventory.POINT_TABLE.read(
                 new StringReader(SiteFiles.of(Map.of(SiteFiles.POINTS, table))
                         .tidied(ignored)
@@ -21,12 +27,11 @@ public record ListedPoint(String device, Point point, Duration openFor) {
                 row -> {
                     Point point = new PointRow(row, ignored, ignored).read();
                     if (point != null) {
-                        points.add(
+                        reader.accept(
                                 new ListedPoint(row.text("device"), point, open.read(row.text("device"), point, row)));
                     }
                 },
                 ignored::add);
-        return points;
     }
 
     /** Empty if the row has none. */

@@ -198,6 +198,11 @@ public final class NodeHeartbeats {
         return beat == null ? 0 : beat.getNewestVersion();
     }
 
+    /** The {@link #lastApiUrl} of each that has been heard. */
+    public List<String> lastApiUrls() {
+        return heard.keySet().stream().map(this::lastApiUrl).toList();
+    }
+
     /** Where it served the API when it was last heard, however long ago; or empty. Any thread may ask. */
     public String lastApiUrl(String peer) {
         Heard last = heard.get(peer);

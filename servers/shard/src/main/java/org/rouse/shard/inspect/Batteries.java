@@ -1,10 +1,13 @@
 package org.rouse.shard.inspect;
 
+import java.time.LocalDate;
 import java.util.Map;
+import java.util.Optional;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.rules.BatteryLabel;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
 import org.rouse.shard.leading.Tenure;
@@ -14,6 +17,8 @@ import org.rouse.shard.tracing.Usage;
 public final class Batteries {
     /** Over a shorter time, one firing would look like a steady drain. */
     private static final long SHORTEST_AVERAGE_S = 600;
+    /** Over a shorter time, a busy morning would bring every due date forward. */
+    private static final long DAY_S = 86_400;
 
     private Batteries() {}
 
@@ -29,10 +34,16 @@ public final class Batteries {
         double allUc = samplesUc + usage.parts() * Figures.PART_UC;
         Map.Entry<String, Long> busiest = usage.busiest();
         double busiestUc = busiest.getValue() * Figures.PART_UC;
+        double estimatedUa = allUc / Math.max(countedS, SHORTEST_AVERAGE_S);
+        double lastingUa = Math.max(device.getAllowanceUa(), countedS < DAY_S ? 0 : estimatedUa);
+        long lifeDays = (long) (365.25 * Figures.batteryYears(lastingUa));
+        Optional<LocalDate> fitted = BatteryLabel.in(device.getLabelsMap()).flatMap(BatteryLabel::date);
         return BatteryRow.newBuilder()
+                .setFitted(fitted.map(LocalDate::toString).orElse(""))
+                .setDue(fitted.map(day -> day.plusDays(lifeDays).toString()).orElse(""))
                 .setDevice(device.getName())
                 .setLow(tenure.state().device(device.getName()).condition() == Fitness.LOW_BATTERY)
-                .setEstimatedUa(allUc / Math.max(countedS, SHORTEST_AVERAGE_S))
+                .setEstimatedUa(estimatedUa)
                 .setAllowanceUa(device.getAllowanceUa())
                 .setParts(usage.parts())
                 .setSamples(usage.samples())

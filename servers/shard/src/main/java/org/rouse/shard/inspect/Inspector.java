@@ -1,5 +1,8 @@
 package org.rouse.shard.inspect;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,7 +23,9 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.LinkRow;
 import org.rouse.messages.proto.LockRow;
+import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TimelineRow;
@@ -55,12 +60,14 @@ public final class Inspector {
     private final Participant participant;
     private final Firings firings;
     private final Cells cells;
+    private final PointTree tree;
 
     public Inspector(Tenure tenure, Participant participant, Firings firings, Cells cells) {
         this.cells = cells;
         this.tenure = tenure;
         this.participant = participant;
         this.firings = firings;
+        tree = new PointTree(tenure);
     }
 
     public void followPlan() {
@@ -72,10 +79,19 @@ public final class Inspector {
 
     /** The answer waits for the commit of what it shows, but not for a barrier: looking must not write to the disks. */
     public void inspect(Inspect request, Consumer<ShardReply> reply) {
+        if (!tree.has(request.getUnder())) {
+            reply.accept(ShardReply.newBuilder()
+                    .setNotFound(tree.whyNoZone(request.getUnder()))
+                    .build());
+            return;
+        }
         WordFilter search = new WordFilter(request.getSearch());
         Inspection.Builder found = Inspection.newBuilder();
         switch (request.getView()) {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
+            case ZONES -> tree.zones(request, search).forEach(found::addZones);
+            case POINTS -> found.addAllPoints(tree.points(request, search));
+            case LINKS -> links(request, search).forEach(found::addLinks);
             case RULES -> rules(request, search).forEach(found::addRules);
             case SETTINGS -> SettingRows.page(tenure, request, search).forEach(found::addSettings);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
@@ -276,14 +292,45 @@ public final class Inspector {
     }
 
     private Stream<BatteryRow> batteries(Inspect request, WordFilter search) {
-        FirstRows<BatteryRow> page = new FirstRows<>(Figures.WORST_FIRST, request.getLimit());
+        boolean onlyDue = request.getDueWithinMs() > 0;
+        String lastDay = LocalDate.ofInstant(
+                        Instant.ofEpochMilli(tenure.loop().wallUs() / 1000 + request.getDueWithinMs()), ZoneOffset.UTC)
+                .toString();
+        FirstRows<BatteryRow> page =
+                new FirstRows<>(onlyDue ? Figures.BY_DEVICE : Figures.WORST_FIRST, request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
             if (!Batteries.powers(device)) {
                 continue;
             }
             BatteryRow row = Batteries.row(tenure, device);
-            if (search.fits(() -> row.getDevice() + " " + row.getDrainedBy())) {
+            boolean isDue =
+                    row.getLow() || (!row.getDue().isEmpty() && row.getDue().compareTo(lastDay) <= 0);
+            if ((isDue || !onlyDue)
+                    && search.fits(() -> row.getDevice() + " " + row.getDrainedBy())
+                    && row.getDevice().compareTo(request.getAfter()) > 0) {
                 page.offer(row);
+            }
+        }
+        return page.rows();
+    }
+
+    private Stream<LinkRow> links(Inspect request, WordFilter search) {
+        FirstRows<LinkRow> page = new FirstRows<>(Figures.LOSSIEST_FIRST, request.getLimit());
+        for (DeviceSpec device : tenure.plan().devices().values()) {
+            RadioPath path = cells.path(device);
+            String health = health(device);
+            if (!Wiring.isWired(device)
+                    && (path.getHops() > 0 || health.equals("silent"))
+                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health)) {
+                double arrives = Math.pow(1 - path.getLossPercent() / 100.0, path.getHops());
+                page.offer(LinkRow.newBuilder()
+                        .setDevice(device.getName())
+                        .setCell(device.getCell())
+                        .setHealth(health)
+                        .setHops(path.getHops())
+                        .setLossPercent(path.getLossPercent())
+                        .setPathLossPercent((int) Math.round(100 * (1 - arrives)))
+                        .build());
             }
         }
         return page.rows();

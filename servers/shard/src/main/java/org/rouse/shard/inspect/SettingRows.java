@@ -25,6 +25,7 @@ final class SettingRows {
         FirstRows<String> page = new FirstRows<>(Comparator.<String>naturalOrder(), request.getLimit());
         tenure.plan().derivations().forEach((name, derivation) -> {
             if (derivation instanceof Setting setting
+                    && (request.getUnder().isEmpty() || name.startsWith(request.getUnder() + "/"))
                     && search.fits(() -> name + " " + setting.kind())
                     && name.compareTo(request.getAfter()) > 0) {
                 page.offer(name);

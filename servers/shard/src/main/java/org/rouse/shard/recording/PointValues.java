@@ -27,8 +27,7 @@ public final class PointValues {
     public static TrendPage now(ShardState state, long steadyUs) {
         TrendPage.Builder page = TrendPage.newBuilder();
         for (DeviceSpec device : state.plan().source().getDevicesList()) {
-            Sight sight =
-                    state.notes().outage(device.getCell()) != null ? Sight.NOTHING : Sight.of(state, device.getName());
+            Sight sight = sight(state, device);
             for (PointSpec point : device.getPointsList()) {
                 TrendSample.Role role = TrendSample.Role.of(point);
                 if (role == null || role == TrendSample.Role.EVENT || !sight.shows(role)) {
@@ -50,6 +49,16 @@ public final class PointValues {
             }
         }
         return page.build();
+    }
+
+    /** Whether the device's health lets Rouse vouch for the point. */
+    public static boolean isObserved(ShardState state, DeviceSpec device, PointSpec point) {
+        TrendSample.Role role = TrendSample.Role.of(point);
+        return sight(state, device).shows(role == null ? TrendSample.Role.SENSOR : role);
+    }
+
+    private static Sight sight(ShardState state, DeviceSpec device) {
+        return state.notes().outage(device.getCell()) != null ? Sight.NOTHING : Sight.of(state, device.getName());
     }
 
     static @Nullable ValueData inBag(ShardState state, String device, String point) {

@@ -25,9 +25,20 @@ final class AuditTable {
     private AuditTable() {}
 
     static String of(List<AuditEntry> entries) {
+        return sheet(
+                HEADINGS,
+                entries.stream()
+                        .map(entry -> entry.cells().stream()
+                                .<Object>map(cell -> cell == null ? "" : cell)
+                                .toList())
+                        .toList());
+    }
+
+    /** A whole file. Its strings stay text, and its numbers and booleans do not. */
+    static String sheet(List<String> headings, List<List<Object>> cells) {
         return BYTE_ORDER_MARK
-                + rows(Stream.concat(Stream.of(HEADINGS), entries.stream().map(entry -> entry.cells().stream()
-                                .map(AuditTable::asText)
+                + rows(Stream.concat(Stream.of(headings), cells.stream().map(row -> row.stream()
+                                .map(cell -> cell instanceof String text ? asText(text) : cell.toString())
                                 .toList()))
                         .toList());
     }

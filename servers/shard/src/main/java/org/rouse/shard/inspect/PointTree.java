@@ -1,0 +1,139 @@
+package org.rouse.shard.inspect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.PointStateRow;
+import org.rouse.messages.proto.ZoneRow;
+import org.rouse.rules.Names;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.recording.PointValues;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.Standings;
+import org.rouse.tuples.Value;
+
+/** A building's zones and points, by the paths of its devices' names. A look at one zone visits only that zone's devices. */
+final class PointTree {
+    private final Tenure tenure;
+    private final NavigableMap<String, DeviceSpec> byName = new TreeMap<>();
+    private @Nullable Plan sorted;
+
+    PointTree(Tenure tenure) {
+        this.tenure = tenure;
+    }
+
+    boolean has(String zone) {
+        return zone.isEmpty() || zone.equals(tenure.building()) || !under(zone).isEmpty();
+    }
+
+    String whyNoZone(String zone) {
+        return "no device is at or under " + Names.quoted(zone) + "; 'rouse zones " + tenure.building()
+                + "' lists what is there";
+    }
+
+    /** What lies directly under the zone: zones, and devices. */
+    Stream<ZoneRow> zones(Inspect request, WordFilter search) {
+        NavigableMap<String, ZoneRow.Builder> zones = new TreeMap<>();
+        for (DeviceSpec device : under(request.getUnder())) {
+            int end = device.getName().indexOf('/', request.getUnder().length() + 1);
+            ZoneRow.Builder zone = zones.computeIfAbsent(
+                    end < 0 ? device.getName() : device.getName().substring(0, end),
+                    name -> ZoneRow.newBuilder().setName(name));
+            zone.setDevices(zone.getDevices() + 1).setIsDevice(zone.getIsDevice() || end < 0);
+            if (!HealthFacts.word(tenure.state(), device).equals("ok")) {
+                zone.setNotOk(zone.getNotOk() + 1);
+            }
+            if (!HoldRows.of(tenure, device.getName()).isEmpty()) {
+                zone.setHeld(zone.getHeld() + 1);
+            }
+        }
+        zones.remove(request.getUnder());
+        zones.keySet().removeIf(name -> !search.fits(() -> name));
+        return zones.tailMap(request.getAfter(), false).values().stream()
+                .limit(request.getLimit())
+                .map(ZoneRow.Builder::build);
+    }
+
+    /** In order of device, and then of point. */
+    List<PointStateRow> points(Inspect request, WordFilter search) {
+        List<PointStateRow> page = new ArrayList<>();
+        for (DeviceSpec device : under(request.getUnder())) {
+            int order = device.getName().compareTo(request.getAfter());
+            NavigableMap<String, PointSpec> wanted = new TreeMap<>();
+            for (PointSpec point : device.getPointsList()) {
+                if (search.fits(() -> device.getName() + "." + point.getName() + " " + Protos.word(point.getRole())
+                                + " " + HealthFacts.word(tenure.state(), device))
+                        && page.size() < request.getLimit()
+                        && (order > 0 || (order == 0 && point.getName().compareTo(request.getAfterPoint()) > 0))) {
+                    wanted.put(point.getName(), point);
+                }
+            }
+            if (!wanted.isEmpty()) {
+                List<HoldRow> holds = HoldRows.of(tenure, device.getName());
+                wanted.values().stream()
+                        .limit((long) request.getLimit() - page.size())
+                        .forEach(point -> page.add(row(device, point, holds)));
+            }
+        }
+        return page;
+    }
+
+    private PointStateRow row(DeviceSpec device, PointSpec point, List<HoldRow> holds) {
+        DeviceState state = tenure.state().device(device.getName());
+        // A reading can wait at its gateway while other frames pass, so only a logged sample vouches for a sensor.
+        long asOfUs = Math.max(
+                state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()),
+                point.getRole() == PointSpec.Role.SENSOR || state.heardUs() == 0 ? 0 : tenure.wallUs(state.heardUs()));
+        PointStateRow.Builder row = PointStateRow.newBuilder()
+                .setDevice(device.getName())
+                .setPoint(point.getName())
+                .setRole(Protos.word(point.getRole()))
+                .setType(Protos.word(point.getType()))
+                .setMin(point.getMin())
+                .setMax(point.getMax())
+                .setHealth(HealthFacts.word(tenure.state(), device))
+                .setObserved(PointValues.isObserved(tenure.state(), device, point))
+                .setAsOfUs(asOfUs)
+                .setPending(state.pendingCount());
+        holds.stream().filter(hold -> hold.getPoint().equals(point.getName())).forEach(row::addHolds);
+        if (point.getRole() == PointSpec.Role.SENSOR || point.getRole() == PointSpec.Role.ACTUATOR) {
+            Value inBag = tenure.state().shelves().pointValue(device.getName(), point.getName());
+            if (inBag != null) {
+                row.setValue(Protos.data(inBag));
+            }
+            if (row.getHoldsCount() > 0) {
+                row.setBase(row.getValue()).setValue(row.getHolds(0).getValue());
+            }
+        }
+        Standings.of(tenure.state(), device).stream()
+                .filter(read -> read.getFields(0).getText().equals(point.getName()))
+                .forEach(read -> row.setStanding(read.getFields(1)));
+        return row.build();
+    }
+
+    /** In order of name. The devices are sorted only once somebody looks. */
+    private List<DeviceSpec> under(String zone) {
+        if (sorted != tenure.plan()) {
+            sorted = tenure.plan();
+            byName.clear();
+            byName.putAll(sorted.devices());
+        }
+        if (zone.isEmpty()) {
+            return List.copyOf(byName.values());
+        }
+        return Stream.concat(
+                        Stream.ofNullable(byName.get(zone)),
+                        byName.subMap(zone + '/', zone + (char) ('/' + 1)).values().stream())
+                .toList();
+    }
+}
