@@ -37,7 +37,7 @@ import org.rouse.wire.Op;
  * wanted --all of them stand, and the disk knows it--> acknowledged
  * </pre>
  *
- * A commit that waits is in RAM alone, since the shard repeats it until it is acknowledged.
+ * A part that outranks every other writer does not wait for parts that those writers hold up. A commit that waits is in RAM alone, since the shard repeats it until it is acknowledged.
  */
 final class Commits {
     /** How long the disk may keep a timed hold in force. */
@@ -129,21 +129,20 @@ final class Commits {
             inherited.clear();
         }
         times.values().forEach(each -> each.note(loop.nowUs()));
-        if (!outputs.isSettled()) {
+        boolean isSettled = outputs.isSettled();
+        if (!isSettled && !driver.isStalled()) {
             return false;
         }
         told.headMap(memory.floor()).clear();
-        open.forEach((number, part) -> {
-            told.put(
-                    number,
-                    Optional.ofNullable(times.remove(number)).flatMap(each -> each.began(part.commit, loop.nowUs())));
-            acknowledge.accept(applied(part.commit).setDeliveredAfterUs(loop.nowUs() - part.cameUs));
-        });
-        open.clear();
-        resumedFrom = Long.MAX_VALUE;
+        List.copyOf(open.values()).stream()
+                .filter(part -> isSettled || hasOvertaken(part))
+                .forEach(this::finish);
+        if (isSettled) {
+            resumedFrom = Long.MAX_VALUE;
+        }
         waiting.keySet().removeIf(number -> memory.lock(number) == null);
         given.keySet().removeIf(number -> memory.lock(number) == null);
-        if (!isNextInTurn()) {
+        if (!isNextInTurn() || isBlocked()) {
             return false;
         }
         Part part = waiting.pollFirstEntry().getValue();
@@ -163,7 +162,7 @@ final class Commits {
         if (part != null) {
             open.put(number, part);
             times.put(number, new PartTimes(number, part.ops, memory, outputs));
-            onceOnDisk(part.ops, () -> outputs.command(linesOf(number, part.ops)));
+            onceOnDisk(part.ops, () -> outputs.command(linesOf(number, part.ops), equipment.rankOf(part.ops)));
             if (part.ops.stream().anyMatch(op -> op.writes() && timed.contains(op.point()))) {
                 outrunALateDisk();
             }
@@ -180,7 +179,12 @@ final class Commits {
         for (Holding hold : memory.holds().all()) {
             int point = hold.op().point();
             if (!drives(hold) && !outputs.unsettled().containsKey(point)) {
-                outputs.change(point, output -> output.doubting(hold.op().value()));
+                outputs.change(
+                        point,
+                        output -> output.doubting(equipment
+                                .point(point)
+                                .gauge()
+                                .target(hold.op().value(), hold.op().level())));
             }
         }
     }
@@ -212,6 +216,13 @@ final class Commits {
         return !unwritten.isEmpty() || isNextInTurn();
     }
 
+    /** Whether a committed part cannot begin before another writer lets go. The priority array takes parts in order, so none can pass it. */
+    boolean isBlocked() {
+        return !waiting.isEmpty()
+                && driver.isStalled()
+                && !outputs.yieldsTo(equipment.rankOf(waiting.firstEntry().getValue().ops));
+    }
+
     boolean isForSafety() {
         return List.of(waiting, open).stream()
                 .flatMap(parts -> parts.values().stream())
@@ -229,11 +240,27 @@ final class Commits {
         }
     }
 
+    private boolean hasOvertaken(Part part) {
+        return !part.ops.isEmpty()
+                && outputs.yieldsTo(equipment.rankOf(part.ops))
+                && part.ops.stream()
+                        .filter(Op::writes)
+                        .allMatch(op -> outputs.standsAsWanted(op.point()) && driver.isReadBack(op.point()));
+    }
+
+    private void finish(Part part) {
+        long number = part.commit.getNumber();
+        open.remove(number);
+        told.put(
+                number,
+                Optional.ofNullable(times.remove(number)).flatMap(each -> each.began(part.commit, loop.nowUs())));
+        acknowledge.accept(applied(part.commit).setDeliveredAfterUs(loop.nowUs() - part.cameUs));
+    }
+
     private void ranOut(Holding hold) {
         int point = hold.op().point();
         long number = partOf(hold.id());
-        if (isOpen(number)
-                && (!outputs.at(point).hasShown(hold.id()) || outputs.reports().isOutOfHand(point))) {
+        if (isOpen(number) && (!outputs.at(point).hasShown(hold.id()) || outputs.isOutOfHand(point))) {
             // The journal has this with the lapse, since the part may be acknowledged only after a restart.
             Change.Began noted = memory.began(number);
             journal.write(new Change.Began(

@@ -151,6 +151,19 @@ final class Driver {
         return reach == Reach.ANSWERING && failures == 0;
     }
 
+    /** Whether the open lines wait for another writer, and for nothing else. */
+    boolean isStalled() {
+        return answers()
+                && outputs.reports().otherWriter().isPresent()
+                && outputs.file().isSaved()
+                && Reconciler.isStalled(situation());
+    }
+
+    /** Whether the point has been read since the last write. */
+    boolean isReadBack(int point) {
+        return plan.of(point).readIn > Math.max(lastWrite, staleUpTo);
+    }
+
     boolean isSilent() {
         return reach == Reach.SILENT;
     }
@@ -261,8 +274,9 @@ final class Driver {
                         signals.points(),
                         plan.guards(),
                         point -> plan.isFresh(point, staleUpTo, nowUs),
-                        point -> plan.of(point).readIn > Math.max(lastWrite, staleUpTo),
-                        outputs.reports()::isOutOfHand,
+                        this::isReadBack,
+                        outputs::isOutOfHand,
+                        outputs::overtakes,
                         signals.readIn()),
                 new Reconciler.Permits(
                         !signals.isLocal() && lease.isHeld() && outputs.diskPermitsLines(),
@@ -351,6 +365,7 @@ final class Driver {
         boolean wasInDoubt = outputs.at(point).inDoubt().contains(command.value());
         outputs.change(point, output -> output.doubting(command.value()));
         long untilUs = Math.min(askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : attention.nextLapseUs);
+        port.spare(point, outputs.foreignRanks(point));
         port.write(point, command.value(), urgency(), untilUs, reply -> {
             plan.requestEnded(loop.nowUs() - askedUs, false);
             if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {

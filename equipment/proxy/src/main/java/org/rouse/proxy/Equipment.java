@@ -15,6 +15,7 @@ import org.rouse.messages.proto.ValueData;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.DeviceKeys;
+import org.rouse.wire.Op;
 
 /**
  * What an installer would burn into a device. For wired equipment it comes from the site, so the two never differ.
@@ -106,6 +107,19 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
 
     Point point(int index) {
         return points.get(index);
+    }
+
+    /** That of the part's weakest command. A part that only reads counts as one of the highest level. */
+    int rankOf(List<Op> ops) {
+        return ops.stream().filter(Op::writes).mapToInt(this::rankOf).max().orElseGet(() -> points.stream()
+                .mapToInt(point -> point.gauge().rankOfLevel(Op.HIGHEST_LEVEL))
+                .min()
+                .orElse(Gauge.UNRANKED));
+    }
+
+    int rankOf(Op op) {
+        int level = op instanceof Op.Hold hold ? hold.level() : op instanceof Op.Release release ? release.level() : 0;
+        return point(op.point()).gauge().rankOfLevel(level);
     }
 
     String nameOf(int index) {

@@ -7,12 +7,27 @@ import org.rouse.tuples.Value;
 
 /** How the readings of one actuator compare with its commands. Two that judge alike are equal. */
 public interface Gauge {
+    /** The rank of what no command gets past, such as a switch at the equipment. */
+    int ABOVE_ALL = 0;
+    /** The rank of a command that goes before no other writer's. */
+    int UNRANKED = Integer.MAX_VALUE;
+
     /** The nearest value in the point's range. */
     Value clamp(Value value);
 
     /** What the port is written, and reads back, for a command at this level of hold. The base value's is zero. */
     default Value target(Value value, int level) {
         return clamp(value);
+    }
+
+    /** Where a command at this level stands among the output's writers. The smaller rank wins. */
+    default int rankOfLevel(int level) {
+        return UNRANKED;
+    }
+
+    /** The same of a target or a reading. */
+    default int rank(Value state) {
+        return UNRANKED;
     }
 
     /** What the port is written, and reads, for no command at all. Empty if the equipment keeps its last value. */

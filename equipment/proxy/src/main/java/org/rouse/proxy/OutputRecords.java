@@ -24,7 +24,8 @@ public final class OutputRecords {
     private OutputRecords() {}
 
     /** Empty if nothing is known. */
-    static Optional<WrittenOutputs.Output> stored(Point point, Actuator output, boolean isOverridden) {
+    static Optional<WrittenOutputs.Output> stored(
+            Point point, Actuator output, List<Value> covered, boolean isOverridden) {
         Command wanted = output.wanted();
         Stream<Value> mayShow = wanted == null
                 ? output.inDoubt().stream()
@@ -36,6 +37,7 @@ public final class OutputRecords {
         WrittenOutputs.Output.Builder record = WrittenOutputs.Output.newBuilder()
                 .setPlace(point.place())
                 .setOverridden(isOverridden)
+                .addAllCovered(covered.stream().map(Protos::data).toList())
                 .addAllMayShow(mayShow.distinct().map(Protos::data).toList());
         Stood stood = output.stood();
         if (stood != null) {
@@ -104,6 +106,11 @@ public final class OutputRecords {
                 : new Actuator(null, stood, inDoubt, new Actuator.Standing());
     }
 
+    static SlotOwners owners(WrittenOutputs.Output record) {
+        return new SlotOwners(
+                record.getCoveredList().stream().map(Protos::value).toList(), List.of());
+    }
+
     /** An override that a record tells of, until a reading says what the register shows. */
     static Actuator overridden(Stood stood) {
         return new Actuator(
@@ -115,6 +122,7 @@ public final class OutputRecords {
                 .setPlace(logged.getPlace())
                 .setValue(logged.getValue())
                 .setOverridden(logged.getOverridden())
+                .addAllCovered(logged.getCoveredList())
                 .addAllInstead(logged.getInsteadList())
                 .setConfirmed(true);
         return (logged.hasSeen() && !logged.getOverridden() ? record.setShown(logged.getSeen()) : record).build();
@@ -122,11 +130,17 @@ public final class OutputRecords {
 
     /** {@code reading} is the last one, which is told unless a write accounts for what the register shows, or the equipment says where it is {@code standing}. */
     static Optional<KnownOutput> logged(
-            Point point, Actuator output, boolean isOverridden, @Nullable Value reading, @Nullable Value standing) {
+            Point point,
+            Actuator output,
+            List<Value> covered,
+            boolean isOverridden,
+            @Nullable Value reading,
+            @Nullable Value standing) {
         Stood stood = output.stood();
         KnownOutput.Builder known = KnownOutput.newBuilder()
                 .setPoint(point.rating().name())
                 .setPlace(point.place())
+                .addAllCovered(covered.stream().map(Protos::data).toList())
                 .setOverridden(isOverridden);
         if (stood != null && !point.isVacant(stood.command().value())) {
             known.setValue(Protos.data(stood.command().value()));

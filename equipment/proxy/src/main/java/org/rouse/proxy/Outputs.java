@@ -26,6 +26,7 @@ import org.rouse.proxy.Actuator.Cause;
 import org.rouse.proxy.Actuator.Changed;
 import org.rouse.proxy.Actuator.Command;
 import org.rouse.proxy.Actuator.Owed;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 
 /**
@@ -42,11 +43,14 @@ final class Outputs {
     private final Map<Integer, Actuator> unsettled = new TreeMap<>();
 
     private final Map<Integer, Value> lastReadings = new HashMap<>();
+    private final Map<Integer, SlotOwners> owners = new HashMap<>();
 
     /** The points to be written in this order, and then seen together. */
     private final List<Integer> lines = new ArrayList<>();
     /** Those of them that a commit has just commanded, each with its later lines in that part. */
     private final Map<Integer, Queue<Command>> commanded = new HashMap<>();
+    /** The rank of the part that commanded each. */
+    private final Map<Integer, Integer> partRanks = new HashMap<>();
 
     /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
     private boolean adopting;
@@ -80,6 +84,9 @@ final class Outputs {
                     && (record.getPlace() == 0
                             || record.getPlace() == equipment.point(point).place());
             Actuator output = record != null && applies ? OutputRecords.restored(record) : Actuator.UNKNOWN;
+            if (record != null && applies) {
+                owners.put(point, OutputRecords.owners(record));
+            }
             adopting |= record != null && !applies && record.getOverridden();
             put(
                     point,
@@ -117,6 +124,28 @@ final class Outputs {
         return file;
     }
 
+    boolean isOutOfHand(int point) {
+        return reports.isOutOfHand(point, rank(point, at(point).wanted()));
+    }
+
+    boolean standsAsWanted(int point) {
+        return !unsettled.containsKey(point) && !isOutOfHand(point);
+    }
+
+    /** Whether there is an override, and a command of this rank gets past it. */
+    boolean yieldsTo(int rank) {
+        return reports.isAboveOtherWriters(rank) && !isTakenOver();
+    }
+
+    /** Whether the point has a write to come that need not wait for the lines that another writer holds up. */
+    boolean overtakes(int point) {
+        return unsettled.containsKey(point) && movesPastOthers(point, at(point).wanted()) && yieldsTo(partRank(point));
+    }
+
+    Set<Integer> foreignRanks(int point) {
+        return ownersAt(point).foreignRanks(equipment.point(point).gauge());
+    }
+
     /** After a start or a join. A tuple's id grows with its part and its line, which gives the order. */
     void resume(Map<Integer, Command> wanted, Predicate<Command> isUnacknowledged) {
         List<Integer> open = new ArrayList<>();
@@ -146,7 +175,11 @@ final class Outputs {
     }
 
     /** A part has been committed. A point with several lines is written each of them. */
-    void command(List<Line> part) {
+    void command(List<Line> part, int rank) {
+        if (yieldsTo(rank) && !lines.isEmpty()) {
+            commandAhead(part, rank);
+            return;
+        }
         Set<Integer> begun = new HashSet<>();
         for (Line line : part) {
             Queue<Command> later = commanded.computeIfAbsent(line.point, first -> new ArrayDeque<>());
@@ -160,8 +193,27 @@ final class Outputs {
                 later.add(line.command);
             }
             lines.add(line.point);
+            partRanks.put(line.point, rank);
         }
         takeBackWhatAPartLostInSilence();
+    }
+
+    /** A part that outranks the other writers goes before the lines that they hold up, which keep their order. */
+    private void commandAhead(List<Line> part, int rank) {
+        List<Integer> ahead = new ArrayList<>();
+        for (Line line : part) {
+            if (!Objects.equals(at(line.point).wanted(), line.command)) {
+                if (movesPastOthers(line.point, line.command) || !lines.contains(line.point)) {
+                    ahead.add(line.point);
+                    partRanks.put(line.point, rank);
+                }
+                commanded.put(line.point, new ArrayDeque<>());
+                change(line.point, output -> output.want(line.command));
+            }
+        }
+        lines.removeAll(ahead);
+        lines.addAll(0, ahead);
+        part.stream().map(Line::point).filter(point -> !lines.contains(point)).forEach(lines::add);
     }
 
     /** A timed hold has run out. */
@@ -193,6 +245,7 @@ final class Outputs {
         outrunsTheDisk = false;
         lines.clear();
         commanded.clear();
+        partRanks.clear();
     }
 
     void change(int point, UnaryOperator<Actuator> transition) {
@@ -210,18 +263,18 @@ final class Outputs {
      * @param afterSilence whether the equipment has been silent since these points were last read
      */
     boolean saw(Port.Readings read, long nowUs, long request, boolean afterSilence) {
-        Map<Integer, Value> readings = read.byPoint();
-        read.reports().forEach((point, report) -> {
-            if (reports.take(point, report)) {
-                known = null;
-            }
+        Map<Integer, Value> readings = new TreeMap<>(read.byPoint());
+        new TreeMap<>(read.reports()).forEach((point, report) -> {
+            sawSlots(point, report);
+            readings.computeIfPresent(point, (same, reading) -> ownersAt(point)
+                    .ownReading(reading, at(point), equipment.point(point).gauge()));
         });
         for (int point : signals.points()) {
             Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
         }
         Cause cause = afterSilence && !signals.showsRestarts() && !isStuck() ? Cause.IN_SILENCE : Cause.OTHER_WRITER;
         boolean isExplained = true;
-        for (Map.Entry<Integer, Value> reading : new TreeMap<>(readings).entrySet()) {
+        for (Map.Entry<Integer, Value> reading : readings.entrySet()) {
             Equipment.Point point = equipment.point(reading.getKey());
             if (point.isActuator()) {
                 Actuator.Seen seen = new Actuator.Seen(reading.getValue(), nowUs, request, cause);
@@ -234,7 +287,10 @@ final class Outputs {
         }
         takeBackWhatAPartLostInSilence();
         takeBackWhatIsVacant();
-        return isExplained && !signals.isLocal() && overrides().allMatch(each -> at(each).isNotKept());
+        return isExplained
+                && !reports.showForeignValues()
+                && !signals.isLocal()
+                && overrides().allMatch(each -> at(each).isNotKept());
     }
 
     void silenced() {
@@ -244,6 +300,11 @@ final class Outputs {
     /** An operator's word that whatever the equipment shows may be written over. */
     void handBack() {
         takeBack(output -> true);
+        // An output that shows its command is written all the same, which empties the slots under it.
+        List.copyOf(all.keySet()).stream()
+                .filter(point -> !ownersAt(point).foreign().isEmpty())
+                .forEach(point -> put(point, at(point).want(at(point).wanted())));
+        owners.replaceAll((point, slots) -> slots.handedBack());
     }
 
     /** For a new join, whose snapshot says what is wanted. What is known of the registers stays true. */
@@ -259,6 +320,9 @@ final class Outputs {
         for (int point : List.copyOf(all.keySet())) {
             KnownOutput output = byName.get(equipment.nameOf(point));
             Actuator.Stood stood = at(point).stood();
+            if (output != null && output.getPlace() == equipment.point(point).place()) {
+                owners.put(point, OutputRecords.owners(OutputRecords.recalled(output)));
+            }
             if (output != null
                     && output.getPlace() == equipment.point(point).place()
                     && (output.getOverridden()
@@ -296,13 +360,12 @@ final class Outputs {
         if (signals.isLocal()) {
             return Optional.of("it is under local control");
         }
-        return reports.first(Port.Control.OUTRANKED)
-                .or(() -> overrides().findFirst().map(point -> {
-                    Command wanted = at(point).wanted();
-                    return equipment.nameOf(point) + " is "
-                            + ((Changed) at(point).state()).reading()
-                            + (wanted == null ? "" : ", and is commanded to " + wanted.value());
-                }));
+        return reports.otherWriter().or(() -> overrides().findFirst().map(point -> {
+            Command wanted = at(point).wanted();
+            return equipment.nameOf(point) + " is "
+                    + ((Changed) at(point).state()).reading()
+                    + (wanted == null ? "" : ", and is commanded to " + wanted.value());
+        }));
     }
 
     Optional<String> refusal() {
@@ -323,6 +386,7 @@ final class Outputs {
                     .flatMap(point -> OutputRecords.logged(
                             equipment.point(point),
                             at(point),
+                            covered(point),
                             hasOtherWriter(point),
                             lastReadings.get(point),
                             reports.standing(point))
@@ -330,6 +394,61 @@ final class Outputs {
                     .toList();
         }
         return known;
+    }
+
+    private void sawSlots(int point, Port.OutputReport report) {
+        int wantedRank = rank(point, at(point).wanted());
+        boolean wasTaken = foreignRanks(point).contains(wantedRank);
+        List<Value> covered = covered(point);
+        owners.put(
+                point,
+                ownersAt(point)
+                        .saw(report.slots(), at(point), equipment.point(point).gauge()));
+        if (reports.take(point, report, ownersAt(point).foreign())) {
+            known = null;
+        }
+        if (!covered.equals(covered(point))) {
+            unstored.add(point);
+            touch();
+        }
+        if (wasTaken && !foreignRanks(point).contains(wantedRank)) {
+            takeBack(List.of(point));
+        }
+    }
+
+    private SlotOwners ownersAt(int point) {
+        return owners.getOrDefault(point, SlotOwners.NONE);
+    }
+
+    private List<Value> covered(int point) {
+        return ownersAt(point).covered(at(point), equipment.point(point).gauge());
+    }
+
+    /** Whether the command, or the one that it ends, outranks the other writers. */
+    private boolean movesPastOthers(int point, @Nullable Command command) {
+        Actuator.Stood stood = at(point).stood();
+        return yieldsTo(Math.min(rank(point, command), rank(point, stood == null ? null : stood.command())));
+    }
+
+    /** After a start, a part is known only by the tuples that it has left. */
+    private int partRank(int point) {
+        Integer rank = partRanks.get(point);
+        return rank != null
+                ? rank
+                : lines.stream()
+                        .filter(other -> wantedPart(other) == wantedPart(point))
+                        .mapToInt(other -> rank(other, at(other).wanted()))
+                        .max()
+                        .orElse(Gauge.UNRANKED);
+    }
+
+    private long wantedPart(int point) {
+        Command wanted = at(point).wanted();
+        return wanted == null ? 0 : DeviceTupleIds.partNumber(wanted.tuple());
+    }
+
+    private int rank(int point, @Nullable Command command) {
+        return command == null ? Gauge.UNRANKED : equipment.point(point).gauge().rank(command.value());
     }
 
     private void sawSignal(int point, Value value, long request) {
@@ -428,7 +547,7 @@ final class Outputs {
     private WrittenOutputs contents() {
         for (int point : unstored) {
             records.compute(equipment.nameOf(point), (same, before) -> OutputRecords.stored(
-                            equipment.point(point), at(point), hasOtherWriter(point))
+                            equipment.point(point), at(point), covered(point), hasOtherWriter(point))
                     .orElse(null));
         }
         unstored.clear();

@@ -3,6 +3,7 @@ package org.rouse.proxy;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.rouse.tuples.Value;
@@ -20,6 +21,9 @@ public interface Port {
 
     /** A write that cannot leave the gateway before {@code untilUs} is not sent. */
     void write(int point, Value value, Urgency urgency, long untilUs, Consumer<Reply> then);
+
+    /** Later writes of the point leave the slots of these ranks as they are, since another writer has filled them. */
+    default void spare(int point, Set<Integer> ranks) {}
 
     /** Has the equipment tell of changes, if it can. The listener is given a point that is worth reading now. */
     default void follow(IntConsumer listener) {}
@@ -54,8 +58,18 @@ public interface Port {
         }
     }
 
-    /** Where an output stands, and whether it follows Rouse. {@code why} goes after the point's name. */
-    record OutputReport(Value stands, Control control, String why) {}
+    /**
+     * Where an output stands, and whether it follows Rouse.
+     *
+     * @param why goes after the point's name
+     * @param rank of what hinders it, as in {@link Gauge#rank}
+     * @param slots what is in Rouse's own slots, whoever wrote it, the highest first
+     */
+    record OutputReport(Value stands, Control control, String why, int rank, List<Value> slots) {
+        public OutputReport(Value stands, Control control, String why) {
+            this(stands, control, why, Gauge.ABOVE_ALL, List.of());
+        }
+    }
 
     /** Whether an output follows Rouse. */
     enum Control {

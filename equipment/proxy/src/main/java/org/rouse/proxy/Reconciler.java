@@ -19,7 +19,8 @@ import org.rouse.proxy.Actuator.Taken;
  *   <li>Nothing is written while any output is overridden, or without a fresh reading that would have shown it to be.
  *   <li>A part's lines are written in their order, each once the one before shows, the disk says that it may, and a lease allows it.
  *   <li>The end of a timed hold waits for no line and no disk. The files have the value under the hold, so a restart knows it.
- *   <li>An output that another writer outranks is written, which moves nothing. Its line does not show, so later lines wait.
+ *   <li>An output that another writer outranks is written, which moves nothing. Its line does not show, so later lines wait, but for those that
+ *       outrank every other writer themselves.
  *   <li>A part is applied when readings that follow its last write show all of it.
  * </ol>
  */
@@ -51,6 +52,7 @@ final class Reconciler {
      * @param isFresh whether a point's reading is new enough to write on
      * @param isReadBack whether it was taken after the last write
      * @param isOutOfHand whether the equipment says that the output does not follow Rouse
+     * @param overtakes whether the point's line goes before every other writer
      * @param signalledIn the oldest request among the last readings of the signals
      */
     record Sight(
@@ -59,6 +61,7 @@ final class Reconciler {
             IntPredicate isFresh,
             IntPredicate isReadBack,
             IntPredicate isOutOfHand,
+            IntPredicate overtakes,
             long signalledIn) {}
 
     /** Whether a line may be written now, and whether the end of a hold may. */
@@ -109,6 +112,16 @@ final class Reconciler {
                         .orElse(Long.MAX_VALUE)));
     }
 
+    /** Whether all is written that can be, and the rest waits for another writer to let go. */
+    static boolean isStalled(Situation now) {
+        return now.lines.stream()
+                        .filter(point -> holdsUpLaterLines(now, point))
+                        .findFirst()
+                        .filter(point -> !now.unsettled.containsKey(point))
+                        .isPresent()
+                && now.lines.stream().noneMatch(now.sight.overtakes::test);
+    }
+
     /** The ends of holds come first, and the newest first among them, so that a pump stops before its valve closes. */
     private static List<Write> permitted(Situation now) {
         List<Write> writes = new ArrayList<>();
@@ -124,6 +137,10 @@ final class Reconciler {
                     .filter(point -> holdsUpLaterLines(now, point))
                     .findFirst()
                     .flatMap(point -> writeAt(now, point))
+                    .or(() -> now.lines.stream()
+                            .filter(now.sight.overtakes::test)
+                            .findFirst()
+                            .flatMap(point -> writeAt(now, point)))
                     .ifPresent(writes::add);
         }
         return writes;

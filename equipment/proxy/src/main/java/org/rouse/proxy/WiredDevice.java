@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardCondition;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.commit.Notice;
@@ -100,7 +101,7 @@ final class WiredDevice {
         memory = image.memory();
         journal = new Journal(board, image);
         OwedReadings owed = new OwedReadings();
-        voter = new Voter(memory, journal, board::isFit, owed::has);
+        voter = new Voter(memory, journal, ops -> board.isFit() || getsPastTheOverride(ops), owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
@@ -270,6 +271,16 @@ final class WiredDevice {
         }
     }
 
+    /** Whether each of the part's commands outranks whoever else has the equipment, and it reads no output that is not as commanded. */
+    private boolean getsPastTheOverride(List<Op> ops) {
+        return driver.answers()
+                && driver.fitness() == BoardCondition.OVERRIDE
+                && outputs.yieldsTo(equipment.rankOf(ops))
+                && ops.stream()
+                        .filter(op -> op instanceof Op.Rd || op instanceof Op.None)
+                        .allMatch(op -> outputs.standsAsWanted(op.point()));
+    }
+
     private void handBack() {
         String name = equipment.provisioning().name();
         if (driver.isSilent() || outputs.signals().isLocal()) {
@@ -277,7 +288,7 @@ final class WiredDevice {
                     "{} is not taken back, because it is {}",
                     name,
                     driver.isSilent() ? "silent" : "under local control");
-        } else if (outputs.isTakenOver()) {
+        } else if (outputs.isTakenOver() || outputs.reports().showForeignValues()) {
             LOG.info("{} is handed back", name);
             outputs.handBack();
             driver.lookAgain();
@@ -288,8 +299,9 @@ final class WiredDevice {
     private boolean judge(Asked part) {
         Prepare prepare = part.prepare;
         List<Op> ops = Translation.ops(prepare.getOpsList());
-        Verdict verdict = readsWhatCannotStand(ops) || ops.stream().anyMatch(this::movesWhatIsPinned)
-                ? new Verdict.Declined(Answer.NOK)
+        Answer answer = answerOfTheEquipment(prepare, ops);
+        Verdict verdict = answer != Answer.OK
+                ? new Verdict.Declined(answer)
                 : voter.prepare(prepare.getNumber(), prepare.getAsk(), ops, true);
         if (verdict instanceof Verdict.Declined declined) {
             if (declined.answer() == Answer.RETRY) {
@@ -302,6 +314,26 @@ final class WiredDevice {
         return true;
     }
 
+    /** What the voter cannot know. */
+    private Answer answerOfTheEquipment(Prepare prepare, List<Op> ops) {
+        if (readsWhatCannotStand(ops) || ops.stream().anyMatch(this::movesWhatIsPinned)) {
+            return Answer.NOK;
+        }
+        if (!getsPastTheOverride(ops)) {
+            return Answer.OK;
+        }
+        boolean isLesserRead =
+                ops.stream().noneMatch(Op::writes) && prepare.getEffort().getUrgency() != Effort.Lane.SAFETY;
+        if (isLesserRead || commits.isBlocked()) {
+            return Answer.REFUSED;
+        }
+        boolean followsALesserPart = memory.locks().stream()
+                .anyMatch(lock -> lock.writes() && !outputs.yieldsTo(equipment.rankOf(lock.ops())));
+        return followsALesserPart || commits.isBusy() || (outputs.isBusy() && !driver.isStalled())
+                ? Answer.RETRY
+                : Answer.OK;
+    }
+
     /** Whether the part reads an actuator's tuple from before its range was narrowed, which the register never held. */
     private boolean readsWhatCannotStand(List<Op> ops) {
         return ops.stream()
@@ -312,7 +344,7 @@ final class WiredDevice {
 
     private boolean movesWhatIsPinned(Op op) {
         Value value = op instanceof Op.Put put ? put.value() : op instanceof Op.Hold hold ? hold.value() : null;
-        return op.writes() && outputs.reports().isPinnedAgainst(op.point(), value);
+        return op.writes() && outputs.reports().isPinnedAgainst(op.point(), equipment.rankOf(op), value);
     }
 
     private void diskHangs() {

@@ -49,7 +49,7 @@ final class BenchFirmware {
         memory = chassis.memory;
         chassis.powerOn();
         OwedReadings owed = new OwedReadings();
-        voter = new Voter(memory, chassis, chassis::isFit, owed::has);
+        voter = new Voter(memory, chassis, ops -> chassis.isFit(), owed::has);
         sampler = new Sampler(chassis, memory, chassis, voter, owed);
         holdTimers = new HoldTimers(chassis, memory, chassis, sampler);
         reported = memory.backlog().newest();

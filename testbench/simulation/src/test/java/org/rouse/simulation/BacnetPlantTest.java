@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,7 @@ import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.VirtualClock;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.MemoryRecorder;
@@ -127,6 +129,134 @@ class BacnetPlantTest {
         ahu.pass(3);
 
         assertThat(ahu.controller.slots("speed")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13 12 11 10 9", "13 12 11 10 3", "13 12 11 8 3", "16 14 7 5 2", "7 7 7 7 7", "8 8 8 8 8"})
+    void aHoldCommitsAndMovesTheOutputExactlyIfItsSlotIsAboveTheOtherWriters(String map) {
+        Ahu ahu = new Ahu(map);
+        List<Integer> slots =
+                Stream.of(map.split(" ", -1)).map(Integer::valueOf).toList();
+        List<Urgency> levels = List.of(Urgency.COMFORT, Urgency.NORMAL, Urgency.MANUAL, Urgency.SAFETY);
+        ahu.commit("put b/ahu (\"speed\", 40)");
+        for (int other = 1; other <= slots.get(0); other++) {
+            for (Urgency level : levels) {
+                boolean outranks = slots.get(1 + levels.indexOf(level)) < other;
+                ahu.controller.command("speed", other, 55.0);
+                ahu.pass(other % 2 * 3);
+
+                assertThat(ahu.submit(level, "hold b/ahu (\"speed\", 80) for 3s"))
+                        .as("%s against slot %d", level, other)
+                        .isEqualTo(outranks ? Outcome.COMMITTED : Outcome.ABORTED);
+
+                assertThat(ahu.controller.value("speed")).isEqualTo(outranks ? 80 : 55);
+                ahu.pass(5);
+                assertThat(ahu.controller.value("speed")).isEqualTo(55);
+                assertThat(ahu.alarms()).contains("override");
+                ahu.controller.command("speed", other, null);
+                ahu.pass(3);
+                assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(slots.get(0), 40.0));
+                assertThat(ahu.alarms()).doesNotContain("override");
+            }
+        }
+    }
+
+    @Test
+    void aSafetyRuleAboveAnOperatorTakesTheOutputAndGivesItBackEachTimeItFires() {
+        Ahu ahu = new Ahu("13 12 11 10 3");
+        ahu.controller.command("speed", 8, 55.0);
+        ahu.pass(3);
+        for (int fire = 0; fire < 3; fire++) {
+            ahu.controller.set("in-3", 1);
+            ahu.pass(1);
+            assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(3, 0.0, 8, 55.0));
+
+            ahu.controller.set("in-3", 2);
+            ahu.pass(60);
+            assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(8, 55.0));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aHoldAboveAnOperatorPassesAPartThatTheOperatorHoldsUp(boolean gatewayRestarts) {
+        Ahu ahu = new Ahu("13 12 11 10 3");
+        ahu.atTheDecision = () -> ahu.controller.command("mode", 8, 1.0);
+        ahu.commit("put b/ahu (\"mode\", 3); put b/ahu (\"run\", true)");
+        if (gatewayRestarts) {
+            ahu.killGateway(true);
+            ahu.killGateway(false);
+        }
+        ahu.pass(30);
+
+        assertThat(ahu.submit(Urgency.SAFETY, "hold b/ahu (\"speed\", 80) for 5s"))
+                .isEqualTo(Outcome.COMMITTED);
+
+        assertThat(ahu.lastPart()).isEqualTo(PartState.State.APPLIED);
+        assertThat(ahu.controller.value("speed")).isEqualTo(80);
+        ahu.pass(6);
+        assertThat(ahu.controller.slots("speed")).isEmpty();
+        assertThat(ahu.controller.slots("run")).isEmpty();
+        assertThat(ahu.alarms()).contains("override", "overdue");
+        ahu.controller.command("mode", 8, null);
+        ahu.pass(3);
+        assertThat(ahu.standing()).contains("(\"mode\", 3)", "(\"run\", true)");
+        assertThat(ahu.alarms()).doesNotContain("override", "overdue");
+    }
+
+    @Test
+    void aHighSlotGetsNoLesserLineAndNoReadOfTheOutputPastAnOperatorAndNothingPastASwitch() {
+        Ahu ahu = new Ahu("13 12 11 10 3");
+        ahu.commit("put b/ahu (\"mode\", 3)");
+        ahu.controller.command("mode", 8, 1.0);
+        String hold = "hold b/ahu (\"speed\", 80)";
+
+        assertThat(ahu.submit(Urgency.SAFETY, hold + "; put b/ahu (\"run\", true)"))
+                .isEqualTo(Outcome.ABORTED);
+        assertThat(ahu.submit(Urgency.SAFETY, "rd b/ahu (\"mode\", 3); " + hold))
+                .isEqualTo(Outcome.ABORTED);
+        ahu.controller.flag("speed", PropertyRef.OVERRIDDEN_FLAG, true);
+        assertThat(ahu.submit(Urgency.SAFETY, hold)).isEqualTo(Outcome.ABORTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12", "13"})
+    void somebodyElseInASlotThatAHoldCoversRaisesAnAlarmAndOutlastsTheHold(int slot) {
+        Ahu ahu = new Ahu();
+        ahu.commit("put b/ahu (\"speed\", 40)");
+        ahu.commit("hold b/ahu (\"speed\", 80) for 10s");
+
+        ahu.controller.command("speed", slot, 55.0);
+        ahu.pass(3);
+        assertThat(ahu.alarms()).contains("override");
+        ahu.pass(10);
+        assertThat(ahu.controller.value("speed")).isEqualTo(55);
+        assertThat(ahu.alarms()).contains("override");
+
+        ahu.ask(ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice("b/ahu")));
+        ahu.pass(3);
+        assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(13, 40.0));
+        assertThat(ahu.alarms()).doesNotContain("override");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void anOlderBaseValueUnderAHoldIsStillRousesOwnAfterARestart(boolean losesItsFiles) {
+        Ahu ahu = new Ahu();
+        ahu.commit("put b/ahu (\"speed\", 40)");
+        ahu.commit("hold b/ahu (\"speed\", 80)");
+        ahu.commit("put b/ahu (\"speed\", 20) under holds");
+
+        ahu.killGateway(true);
+        if (losesItsFiles) {
+            ahu.site.disk("b/gw").wipe();
+        }
+        ahu.killGateway(false);
+        ahu.pass(30);
+
+        assertThat(ahu.alarms()).doesNotContain("override");
+        ahu.commit("release b/ahu (\"speed\")");
+        assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(13, 20.0));
     }
 
     @Test
@@ -253,13 +383,24 @@ class BacnetPlantTest {
             pass(10);
         }
 
-        Ahu(Habits habits, String host) {
+        Ahu(String slots) {
+            this(Habits.SOUND, ADDRESS + "," + slots);
+            pass(10);
+        }
+
+        Ahu(Habits habits, String hostAndSlots) {
             controller = build(1_000, habits);
             SiteFiles files = SiteFiles.of(Map.of(
                     "gateways.csv",
                     "gateway\nb/gw\n",
                     "devices.csv",
-                    "device,gateway,wake_period_s,on_demand,bacnet_device,bacnet_host\nb/ahu,b/gw,,,1000," + host,
+                    "device,gateway,wake_period_s,on_demand,bacnet_device,bacnet_host,bacnet_slots\nb/ahu,b/gw,,,1000,"
+                            + hostAndSlots,
+                    "rules/smoke.rules",
+                    """
+                    rule smoke; priority safety; when; rd b/ahu ("in-3", 1); do; hold b/ahu ("speed", 0); end
+                    rule clear; priority safety; when; rd b/ahu ("in-3", 2); do; release b/ahu ("speed") as smoke; end
+                    """,
                     "rules/timer.rules",
                     "rule timer; when for 30s; rd b/ahu (\"in-0\", 1); do; put b/ahu (\"mode\", 2); end",
                     "points.csv",
@@ -300,8 +441,15 @@ class BacnetPlantTest {
         }
 
         Outcome submit(String lines) {
-            Submit.Builder submit =
-                    Submit.newBuilder().setKey("k" + ++keys).setLines(lines).setDeadlineMs(5_000);
+            return submit(Urgency.NORMAL, lines);
+        }
+
+        Outcome submit(Urgency level, String lines) {
+            Submit.Builder submit = Submit.newBuilder()
+                    .setKey("k" + ++keys)
+                    .setLines(lines)
+                    .setUrgency(level)
+                    .setDeadlineMs(5_000);
             Answer answer = ask(ShardRequest.newBuilder().setSubmit(submit)).getAnswer();
             pass(1);
             return answer.getDecision().getOutcome();

@@ -44,6 +44,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     private final Consumer<BacnetPort> onClose;
     private final Map<ObjectId, List<Integer>> sensors = new LinkedHashMap<>();
     private final Map<Integer, Map<Integer, Tag>> arrays = new HashMap<>();
+    private final Map<Integer, Set<Integer>> spared = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
 
     private IntConsumer onChange = point -> {};
@@ -117,7 +118,8 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     @Override
     public void write(int point, Value value, Urgency first, long untilUs, Consumer<Reply> then) {
         urgency = first;
-        SlotWrites writes = SlotWrites.toReach(value, objects.get(point), arrays.getOrDefault(point, Map.of()));
+        SlotWrites writes = SlotWrites.toReach(
+                value, objects.get(point), arrays.getOrDefault(point, Map.of()), spared.getOrDefault(point, Set.of()));
         writeEach(point, writes.needed().iterator(), untilUs, reply -> {
             if (reply instanceof Accepted) {
                 writeEach(point, writes.tidying().iterator(), untilUs, tidied -> then.accept(reply));
@@ -125,6 +127,11 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
                 then.accept(reply);
             }
         });
+    }
+
+    @Override
+    public void spare(int point, Set<Integer> ranks) {
+        spared.put(point, ranks);
     }
 
     @Override

@@ -75,6 +75,16 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
     }
 
     @Override
+    public int rankOfLevel(int level) {
+        return spec.getCommandable() ? slots.get(level) : UNRANKED;
+    }
+
+    @Override
+    public int rank(Value state) {
+        return SlotValue.parse(state).map(SlotValue::slot).orElse(UNRANKED);
+    }
+
+    @Override
     public Optional<Value> vacancy() {
         return spec.getCommandable() ? Optional.of(SlotValue.VACANT) : Optional.empty();
     }

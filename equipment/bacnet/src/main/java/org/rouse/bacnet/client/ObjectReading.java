@@ -14,6 +14,7 @@ import org.rouse.bacnet.codec.PropertyRef;
 import org.rouse.bacnet.codec.PropertyResult;
 import org.rouse.bacnet.codec.Tag;
 import org.rouse.proxy.Equipment;
+import org.rouse.proxy.Gauge;
 import org.rouse.proxy.Port.Control;
 import org.rouse.proxy.Port.OutputReport;
 import org.rouse.tuples.Value;
@@ -64,39 +65,47 @@ record ObjectReading(
             return object.isActuator() || doubt().isEmpty() ? present : Equipment.NOT_A_NUMBER;
         }
         return ownSlot()
-                .map(slot -> {
-                    boolean isInForce =
-                            slot.equals(filled.firstKey()) && flagged().isEmpty();
-                    return new SlotValue(
-                                    slot,
-                                    isInForce
-                                            ? present
-                                            : object.decode(requireNonNull(filled.get(slot)))
-                                                    .orElse(present))
-                            .state();
-                })
+                .map(slot -> slot.equals(filled.firstKey()) && flagged().isEmpty()
+                        ? new SlotValue(slot, present).state()
+                        : contentOf(slot))
                 .orElse(SlotValue.VACANT);
     }
 
     OutputReport report() {
-        return flagged().orElseGet(() -> {
-            Optional<Integer> own = ownSlot();
-            SortedMap<Integer, Tag> above =
-                    new TreeMap<>(filled.headMap(own.orElse(object.slots().get(0))));
-            Tag timed = above.get(MINIMUM_TIME_SLOT);
-            boolean isPinned = timed != null
-                    && object.type().isBinary()
-                    && own.map(slot -> timed.equals(filled.get(slot))).orElse(true);
-            if (isPinned) {
-                above.remove(MINIMUM_TIME_SLOT);
-            }
-            return above.isEmpty()
-                    ? new OutputReport(present, isPinned ? Control.PINNED : Control.FREE, "")
-                    : new OutputReport(
-                            present,
-                            Control.OUTRANKED,
-                            "is held at " + present + " by slot " + above.firstKey() + " of " + object.id());
-        });
+        List<Value> slots = filled.keySet().stream()
+                .filter(object.slots()::contains)
+                .map(this::contentOf)
+                .toList();
+        Optional<OutputReport> flagged = flagged();
+        if (flagged.isPresent()) {
+            return new OutputReport(
+                    present, flagged.get().control(), flagged.get().why(), Gauge.ABOVE_ALL, slots);
+        }
+        Optional<Integer> own = ownSlot();
+        SortedMap<Integer, Tag> above =
+                new TreeMap<>(filled.headMap(own.orElse(object.slots().get(0))));
+        int rank = above.isEmpty() ? Gauge.UNRANKED : above.firstKey();
+        Tag timed = above.get(MINIMUM_TIME_SLOT);
+        boolean isPinned = timed != null
+                && object.type().isBinary()
+                && own.map(slot -> timed.equals(filled.get(slot))).orElse(true);
+        if (isPinned) {
+            above.remove(MINIMUM_TIME_SLOT);
+        }
+        return above.isEmpty()
+                ? new OutputReport(present, isPinned ? Control.PINNED : Control.FREE, "", rank, slots)
+                : new OutputReport(
+                        present,
+                        Control.OUTRANKED,
+                        "is held at " + present + " by slot " + above.firstKey() + " of " + object.id(),
+                        rank,
+                        slots);
+    }
+
+    private Value contentOf(int slot) {
+        return new SlotValue(
+                        slot, object.decode(requireNonNull(filled.get(slot))).orElse(present))
+                .state();
     }
 
     private Optional<Integer> ownSlot() {

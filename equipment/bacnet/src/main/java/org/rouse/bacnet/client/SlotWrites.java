@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.rouse.bacnet.codec.Tag;
 import org.rouse.bacnet.codec.WriteProperty;
 import org.rouse.tuples.Value;
@@ -14,8 +15,8 @@ import org.rouse.tuples.Value;
  * and stopping early has changed nothing. Those for {@code tidying} empty the slots of covered holds, which may end unseen.
  */
 record SlotWrites(List<WriteProperty> needed, List<WriteProperty> tidying) {
-    /** {@code filled} is the array as it was last read. */
-    static SlotWrites toReach(Value state, MappedObject object, Map<Integer, Tag> filled) {
+    /** {@code filled} is the array as it was last read. The {@code spared} slots are not written. */
+    static SlotWrites toReach(Value state, MappedObject object, Map<Integer, Tag> filled, Set<Integer> spared) {
         int base = object.slots().get(0);
         if (!object.spec().getCommandable()) {
             return new SlotWrites(List.of(WriteProperty.of(object.id(), object.encode(state), base)), List.of());
@@ -32,6 +33,7 @@ record SlotWrites(List<WriteProperty> needed, List<WriteProperty> tidying) {
         wanted.map(each -> object.encode(each.value()))
                 .filter(tag -> needed.isEmpty() || !tag.equals(filled.get(slot)))
                 .ifPresent(tag -> needed.add(0, WriteProperty.of(object.id(), tag, slot)));
+        List.of(needed, tidying).forEach(writes -> writes.removeIf(write -> spared.contains(write.slot())));
         return new SlotWrites(needed, tidying);
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ import org.rouse.wire.Uplink.Answer;
 public final class Voter {
     private final Memory memory;
     private final ChangeLog changes;
-    private final BooleanSupplier isFit;
+    private final Predicate<List<Op>> isFitFor;
     private final IntPredicate isBehindAt;
     private final Checker checker;
 
@@ -58,10 +57,10 @@ public final class Voter {
     private final List<Notice> notices = new ArrayList<>(0);
 
     /** {@code isBehindAt} says whether a point's bag lags what was sensed. */
-    public Voter(Memory memory, ChangeLog changes, BooleanSupplier isFit, IntPredicate isBehindAt) {
+    public Voter(Memory memory, ChangeLog changes, Predicate<List<Op>> isFitFor, IntPredicate isBehindAt) {
         this.memory = memory;
         this.changes = changes;
-        this.isFit = isFit;
+        this.isFitFor = isFitFor;
         this.isBehindAt = isBehindAt;
         this.checker = new Checker(memory);
     }
@@ -181,7 +180,7 @@ public final class Voter {
     }
 
     public void fitnessChanged() {
-        withdraw(lock -> !isFit.getAsBoolean());
+        withdraw(lock -> !isFitFor.test(lock.ops()));
     }
 
     /** The locks whose outcomes a committed part has to wait for. */
@@ -209,7 +208,7 @@ public final class Voter {
         changes.write(new Change.Narrowed(ops));
         int point = ops.get(0).point();
         boolean renews = ready.withdrawn()
-                && isFit.getAsBoolean()
+                && isFitFor.test(ops)
                 && !memory.holdsWhatBreaks(lockOf(ready.number()))
                 && !memory.hasNoReadingAt(point)
                 && !isBehindAt.test(point);
@@ -230,7 +229,7 @@ public final class Voter {
     }
 
     private Answer judge(long number, List<Op> ops) {
-        if (!isFit.getAsBoolean()) {
+        if (!isFitFor.test(ops)) {
             return Answer.REFUSED;
         }
         if (ops.stream().anyMatch(op -> isBehindAt.test(op.point()))) {

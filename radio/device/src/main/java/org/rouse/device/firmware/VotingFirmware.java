@@ -47,7 +47,7 @@ public final class VotingFirmware implements Firmware {
         journal = new Journal(board, image);
         account = new Account(board, memory, journal);
         OwedReadings owed = new OwedReadings();
-        Voter voter = new Voter(memory, journal, board::isFit, owed::has);
+        Voter voter = new Voter(memory, journal, ops -> board.isFit(), owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         lateHolds = new LateHolds(board, memory, sampler);

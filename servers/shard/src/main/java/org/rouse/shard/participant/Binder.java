@@ -14,6 +14,7 @@ import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -298,7 +299,10 @@ final class Binder {
 
     private @Nullable String fault(DeviceSpec device, Effect effect) {
         DeviceState state = tenure.state().device(device.getName());
-        if (state.unfit()) {
+        // Only its gateway knows which slots of a BACnet controller are filled, and so whether the command outranks
+        // them.
+        boolean mayOutrank = device.hasBacnet() && state.condition() == Fitness.OVERRIDE;
+        if (state.unfit() && !mayOutrank) {
             return "the device is faulty or in manual override";
         }
         boolean blind = effect instanceof Effect.Absent

@@ -32,6 +32,9 @@ public final class Leases implements Cells.Listener {
 
     static final long OUTLASTED_US = (LASTS_MS + LAST_WRITE_MS) * 1_000L;
 
+    /** A BACnet object has a slot of Rouse's for the base value and for each level of hold. */
+    private static final int MOST_COVERED = 5;
+
     private static final int WORDS_A_REGISTER = 4;
 
     private final Tenure tenure;
@@ -144,6 +147,12 @@ public final class Leases implements Cells.Listener {
         }
         if (tenure.clusterVersion() >= 4 && SampleFilter.fitsADevice(told.getSeen())) {
             output.setSeen(told.getSeen());
+        }
+        if (tenure.clusterVersion() >= 4) {
+            told.getCoveredList().stream()
+                    .limit(MOST_COVERED)
+                    .filter(SampleFilter::fitsADevice)
+                    .forEach(output::addCovered);
         }
         return output.build();
     }

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,11 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
                 Support.SERVES, Support.SERVES, 1_000, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000);
     }
 
+    /** A write replaced what somebody else had in a slot, though an answer had shown that since {@code readUs}. */
+    public record Erasure(String point, int slot, long readUs, long sentUs) {}
+
+    private record Slot(String point, int number) {}
+
     private final Loop clock;
     private final RandomGenerator random;
     private final IAm self;
@@ -79,6 +85,11 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
     private final Map<ObjectId, SimulatedObject> byId = new LinkedHashMap<>();
     private final List<Ailment> ailments = new ArrayList<>();
     private final Set<Integer> slotsWritten = new TreeSet<>();
+    /** The slots that somebody else has filled, each with when it was first read. */
+    private final Map<Slot, Long> foreignReadUs = new HashMap<>();
+
+    private final Set<Slot> unreadWrites = new HashSet<>();
+    private final List<Erasure> erasures = new ArrayList<>();
     private BiConsumer<BacnetAddress, Apdu> network = (to, apdu) -> {};
     private ObjectServer server;
     private int life;
@@ -120,6 +131,15 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
         return slotsWritten;
     }
 
+    public List<Erasure> erasures() {
+        return erasures;
+    }
+
+    /** Whether the slot has been written over the network, and not read since. */
+    public boolean awaitsReadBack(String point, int slot) {
+        return unreadWrites.contains(new Slot(point, slot));
+    }
+
     public long requests() {
         return requests;
     }
@@ -137,6 +157,7 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
     /** Fills or empties a slot as somebody else than Rouse does. */
     public void command(String point, int slot, @Nullable Double value) {
         object(point).slots.compute(slot, (same, before) -> value);
+        foreignReadUs.compute(new Slot(point, slot), (same, before) -> value == null ? null : Long.MAX_VALUE);
         observer.changed(point, value(point));
     }
 
@@ -161,6 +182,7 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
         for (SimulatedObject object : byId.values()) {
             if (!habits.keepsSlots && !object.slots.isEmpty()) {
                 object.slots.clear();
+                foreignReadUs.clear();
                 observer.changed(object.name, object.value());
             }
         }
@@ -178,6 +200,12 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
 
     @Override
     public List<Tag> read(ObjectId id, int property) {
+        if (property == PropertyRef.PRIORITY_ARRAY) {
+            String point = requireNonNull(byId.get(id)).name;
+            unreadWrites.removeIf(slot -> slot.point.equals(point));
+            foreignReadUs.replaceAll(
+                    (slot, readUs) -> slot.point.equals(point) ? Math.min(readUs, clock.nowUs()) : readUs);
+        }
         return switch (property) {
             case PropertyRef.MAX_APDU_LENGTH -> List.of(Tag.ofUnsigned(habits.claimedApdu));
             case PropertyRef.OBJECT_LIST ->
@@ -200,6 +228,10 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
             return;
         }
         if (!ailments.contains(Ailment.IGNORES_WRITES)) {
+            Long readUs = foreignReadUs.remove(new Slot(object.name, write.slot()));
+            if (readUs != null && readUs < sentUs) {
+                erasures.add(new Erasure(object.name, write.slot(), readUs, sentUs));
+            }
             boolean reachesTheOutput = object.slots.headMap(write.slot()).isEmpty()
                     && (value != null || object.slots.containsKey(write.slot()));
             if (object.isCommandable) {
@@ -207,7 +239,12 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
             } else {
                 object.plain = requireNonNull(value, "an object without slots is never relinquished");
             }
-            if (reachesTheOutput) {
+            boolean uncoversAnothers = !object.slots.isEmpty()
+                    && foreignReadUs.containsKey(new Slot(object.name, object.slots.firstKey()));
+            unreadWrites.add(new Slot(object.name, write.slot()));
+            if (reachesTheOutput && uncoversAnothers) {
+                observer.changed(object.name, object.value());
+            } else if (reachesTheOutput) {
                 observer.written(object.name, sentUs, object.value(), object.value());
             }
         }

@@ -2,8 +2,10 @@ package org.rouse.simulation.wired;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.codec.NetworkAddress;
 import org.rouse.bacnet.link.BacnetAddress;
@@ -57,7 +59,14 @@ final class DrawnController extends DrawnEquipment {
                 dice.chance(0.3),
                 dice.chance(0.3) ? 0.1 : 0,
                 isRouted ? 15_000 : 2_000);
-        slots = dice.pick(List.of(USUAL_SLOTS, USUAL_SLOTS, List.of(16, 14, 14, 9, 9), List.of(12, 12, 12, 12, 12)));
+        slots = dice.pick(List.of(
+                USUAL_SLOTS,
+                USUAL_SLOTS,
+                List.of(16, 14, 14, 9, 9),
+                List.of(12, 12, 12, 12, 12),
+                anySlots(dice),
+                anySlots(dice),
+                anySlots(dice)));
         isSought = dice.chance(0.3);
         hasInitialValues = dice.chance(0.6);
         initial = hasInitialValues ? 25 : 0;
@@ -116,6 +125,15 @@ final class DrawnController extends DrawnEquipment {
                     objects.get(index).id + "\n"));
         }
         return rows.toString();
+    }
+
+    /** Any map that a site may have: slot 6 is the controller's. */
+    private static List<Integer> anySlots(Dice dice) {
+        return Stream.generate(() -> dice.between(1, 16))
+                .filter(slot -> slot != 6)
+                .limit(USUAL_SLOTS.size())
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     /** The plant's clients know a point by the register that it would have in a drive. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.DeviceRow;
@@ -133,6 +134,15 @@ final class PlantClients {
     private void send(String lines, Urgency urgency) {
         String key = "k" + (keys.size() + 1);
         keys.add(key);
+        plant.history.requests.put(
+                key,
+                new PlantHistory.Request(Stream.of(lines.split("; ", -1))
+                        .map(line -> line.split(" ", -1))
+                        .filter(words -> !words[0].equals("rd"))
+                        .collect(Collectors.toMap(
+                                words -> words[1],
+                                words -> words[0].equals("put") ? 0 : 1 + PlantRun.RANKS.indexOf(urgency),
+                                Math::min))));
         plant.tell(key + " at " + Protos.word(urgency) + ": " + lines);
         Submit.Builder submit = Submit.newBuilder()
                 .setKey(key)

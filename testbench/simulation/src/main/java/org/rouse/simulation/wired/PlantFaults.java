@@ -116,13 +116,23 @@ final class PlantFaults {
     }
 
     private void outrank(DrawnController controller) {
-        int slot = dice.pick(List.of(1, 2, SimulatedController.OPERATOR_SLOT, SimulatedController.OPERATOR_SLOT));
+        int slot = dice.pick(List.of(
+                1,
+                2,
+                SimulatedController.OPERATOR_SLOT,
+                SimulatedController.OPERATOR_SLOT,
+                dice.pick(controller.slots),
+                controller.slots.get(0)));
         Double value = 10.0 + 20 * dice.between(0, 4);
-        strike(
-                Kind.INTERFERENCE,
-                controller.name,
-                "somebody has slot " + slot + " of " + controller.name,
-                begins -> plant.controller(controller).command("speed", slot, begins ? value : null));
+        long fromUs = moment();
+        Trouble trouble = new Trouble(Kind.INTERFERENCE, controller.name, fromUs, fromUs + lastsUs());
+        strike(trouble, "somebody has slot " + slot + " of " + controller.name, begins -> {
+            // Between a write and its read-back, it looks like a controller that did not keep that write.
+            if (begins && !plant.controller(controller).awaitsReadBack("speed", slot)) {
+                plant.history.foreignCommands.add(new PlantHistory.ForeignCommand(slot, trouble));
+            }
+            plant.controller(controller).command("speed", slot, begins ? value : null);
+        });
     }
 
     private void node(Target target, String name) {

@@ -22,6 +22,9 @@ final class PlantHistory {
     final List<HandBack> handBacks = new ArrayList<>();
     final List<Showing> showings = new ArrayList<>();
     final List<Unreached> unreached = new ArrayList<>();
+    final List<ForeignCommand> foreignCommands = new ArrayList<>();
+    final Map<String, Request> requests = new HashMap<>();
+    final List<Refusal> refusals = new ArrayList<>();
     /** Every value that each sensor has had. */
     final Map<PointName, Set<Double>> sensed = new HashMap<>();
 
@@ -104,6 +107,15 @@ final class PlantHistory {
 
     /** An operator's order, the end of local control, or a restart: after any of them Rouse may write again. */
     record HandBack(String device, long atUs) {}
+
+    /** Somebody else had a slot of a controller's object for as long as the trouble lasted. */
+    record ForeignCommand(int slot, Trouble trouble) {}
+
+    /** A client's transaction, with the lowest level of its commands to each device. That of a {@code put} is zero. */
+    record Request(Map<String, Integer> levels) {}
+
+    /** A device refused a client's transaction as faulty or overridden. */
+    record Refusal(String key, String device, long begunUs, long atUs) {}
 
     /** A device as the API listed it. */
     record Showing(String device, long atUs, String health, Map<String, Double> tuples, Map<String, Double> standing) {}

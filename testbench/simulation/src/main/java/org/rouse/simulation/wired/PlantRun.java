@@ -37,7 +37,7 @@ import org.rouse.tuples.Value;
 
 /** A plant room at work. It writes what its drives, its damper and its coordinators do into a history, and a story for people. */
 final class PlantRun implements Recorder {
-    private static final List<Urgency> RANKS = List.of(Urgency.COMFORT, Urgency.NORMAL, Urgency.MANUAL, Urgency.SAFETY);
+    static final List<Urgency> RANKS = List.of(Urgency.COMFORT, Urgency.NORMAL, Urgency.MANUAL, Urgency.SAFETY);
     private static final long RADIO_WRITE_US = 0;
 
     final VirtualClock clock = new VirtualClock(0);
@@ -78,7 +78,7 @@ final class PlantRun implements Recorder {
         SimulatedController controller = new SimulatedController(
                 clock, random, drawn.device, drawn.objects, drawn.habits, new Watch(drawn.name));
         drives.put(drawn.name, controller);
-        story.add(drawn.name + ": " + drawn.habits + " at " + drawn.address);
+        story.add(drawn.name + ": " + drawn.habits + " at " + drawn.address + " with the slots " + drawn.slots);
         site.bacnet().attach(drawn.address, controller);
         addOutputs(drawn, drawn.writeUs());
     }
@@ -188,6 +188,10 @@ final class PlantRun implements Recorder {
                     decision.getBegunUs(),
                     clock.nowUs(),
                     decision.getDetail().contains("has not voted")));
+        }
+        if (decision.getDetail().contains("faulty or in manual override")) {
+            history.refusals.add(new PlantHistory.Refusal(
+                    decision.getKey(), decision.getBag(), decision.getBegunUs(), clock.nowUs()));
         }
         for (Op op : decision.getOpsList()) {
             if (op.getStage() == 0 && List.of(Verb.PUT, Verb.HOLD, Verb.RELEASE).contains(op.getVerb())) {

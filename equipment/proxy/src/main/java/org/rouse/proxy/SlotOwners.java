@@ -1,0 +1,82 @@
+package org.rouse.proxy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rouse.proxy.Actuator.Command;
+import org.rouse.proxy.Actuator.Stood;
+import org.rouse.tuples.Value;
+
+/**
+ * Who wrote what is in Rouse's slots of one output, as of the last reading. Equipment does not say, so a value is {@code foreign} unless a
+ * write of the gateway's accounts for it. A foreign value counts as another writer of that slot's rank, and is never written over.
+ */
+record SlotOwners(List<Value> own, List<Value> foreign) {
+    static final SlotOwners NONE = new SlotOwners(List.of(), List.of());
+
+    /** After a reading of the slots, the highest first, that {@code output} has yet to be told of. */
+    SlotOwners saw(List<Value> slots, Actuator output, Gauge gauge) {
+        List<Value> nextOwn = new ArrayList<>();
+        List<Value> nextForeign = new ArrayList<>();
+        slots.forEach(slot -> (isOwn(slot, output, gauge) ? nextOwn : nextForeign).add(slot));
+        return new SlotOwners(nextOwn, nextForeign);
+    }
+
+    /** An operator has said that whatever is there may be written over. */
+    SlotOwners handedBack() {
+        return new SlotOwners(Stream.concat(own.stream(), foreign.stream()).toList(), List.of());
+    }
+
+    Set<Integer> foreignRanks(Gauge gauge) {
+        return foreign.stream().map(gauge::rank).collect(Collectors.toSet());
+    }
+
+    /** Rouse's values but for the one that stands. After a restart nothing else would account for them. */
+    List<Value> covered(Actuator output, Gauge gauge) {
+        Stood stood = output.stood();
+        return own.stream()
+                .filter(slot ->
+                        stood == null || !gauge.shows(slot, stood.command().value()))
+                .toList();
+    }
+
+    /**
+     * The reading with the foreign values left out. A command whose slot is taken counts as being there, like one under a higher slot: its
+     * output is outranked, so its part is not applied.
+     */
+    Value ownReading(Value reading, Actuator output, Gauge gauge) {
+        Set<Integer> taken = foreignRanks(gauge);
+        if (!taken.contains(gauge.rank(reading))) {
+            return reading;
+        }
+        Value highest = own.isEmpty() ? gauge.vacancy().orElseThrow() : own.get(0);
+        Stood stood = output.state() instanceof Actuator.Taken ? null : output.stood();
+        return Stream.concat(
+                        Stream.ofNullable(stood).map(Stood::shown),
+                        Stream.ofNullable(output.wanted()).map(Command::value))
+                .filter(value -> taken.contains(gauge.rank(value)) && gauge.rank(value) < gauge.rank(highest))
+                .findFirst()
+                .orElse(highest);
+    }
+
+    private boolean isOwn(Value slot, Actuator output, Gauge gauge) {
+        Command wanted = output.wanted();
+        Stood stood = output.stood();
+        if (own.contains(slot)
+                || (wanted != null && gauge.shows(slot, wanted.value()))
+                || (stood != null
+                        && (slot.equals(stood.shown())
+                                || gauge.shows(slot, stood.command().value())))) {
+            return true;
+        }
+        // Whatever a slot shows just after its write is what the equipment made of that write.
+        return !foreign.contains(slot)
+                && output.inDoubt().stream()
+                        .anyMatch(written -> gauge.shows(slot, written)
+                                || gauge.mayBeRounded(slot, written, true)
+                                || (output.state() instanceof Actuator.Taken
+                                        && gauge.rank(slot) == gauge.rank(written)));
+    }
+}
