@@ -55,3 +55,8 @@ and leaders changed 1,191 times. The clinics, whose coordinators had a machine e
 - Nearly every slice failed `no-silent-miss`, 4,108 times in all, and no other check. In the one slice that I kept, all 17 were the check's error: it dated matches by a machine's corrected clock, and commits by the scenario's.
   That slice passes now. The other reports look alike, but their records are gone, so the run has to be repeated.
 - No `smoke` alarm fell into the measured 40 s, so `safety` has no figure. The largest hospital's slice had not been verified after 170 s, and is left out.
+
+## The questions left by run 3
+
+One machine never showed the dip after the cut, and cannot cut a disk's power. A quarter of the system, on 26 machines, is the least that has the same shape. It should say what the dip is, by profiles and
+collectors' logs, and beside the whole it shows whether a node's cost grows with the number of sites. The whole is then played once more with the release's code, for `safety` and `no-silent-miss`.

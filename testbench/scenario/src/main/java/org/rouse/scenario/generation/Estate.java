@@ -84,6 +84,12 @@ final class Estate {
         return buildingByCell.get(cell);
     }
 
+    List<String> firstBuildingOfEachHospital() {
+        return sites().stream()
+                .map(site -> requireNonNull(buildingsBySite.get(site)).get(0))
+                .toList();
+    }
+
     /** Of anything whose name starts with its building. */
     String siteOf(String path) {
         return requireNonNull(siteByBuilding.get(Names.building(path)));

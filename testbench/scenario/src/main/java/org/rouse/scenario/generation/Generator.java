@@ -58,6 +58,12 @@ public final class Generator {
     private void campusPeak() {
         Traffic.add(recipe, campus, dice, timetable);
         alarm("b01", (Recipe.WARMUP_MS + recipe.endMs()) / 2, recipe.seconds() * 450L, true);
+        // Every other hospital has a fire too, one after another, so that some fall into the faults of a bad day.
+        List<String> firsts = estate.firstBuildingOfEachHospital();
+        for (int index = 1; index < firsts.size(); index++) {
+            long perMille = 500 + 300L * index / firsts.size();
+            alarm(firsts.get(index), Recipe.WARMUP_MS + recipe.seconds() * perMille, recipe.seconds() * 190L, true);
+        }
     }
 
     private void healthSystemFailover() {
