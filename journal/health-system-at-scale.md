@@ -58,5 +58,18 @@ and leaders changed 1,191 times. The clinics, whose coordinators had a machine e
 
 ## The questions left by run 3
 
-One machine never showed the dip after the cut, and cannot cut a disk's power. A quarter of the system, on 26 machines, is the least that has the same shape. It should say what the dip is, by profiles and
+One machine never showed the dip after the cut, and cannot cut a disk's power. A quarter of the system, on 27 machines, is the least that has the same shape. It should say what the dip is, by profiles and
 collectors' logs, and beside the whole it shows whether a node's cost grows with the number of sites. The whole is then played once more with the release's code, for `safety` and `no-silent-miss`.
+
+| # | commit | what happened |
+|---|---|---|
+| 4 | after `949ace23` | The quarter: 27 machines, 39 coordinators, 10 hospitals, 5,000 firings a second, seed 91. The faults were ordered too late, so it was calm. All 200,902 were served. The hospitals' p99 was 246 ms, the clinics' 343, and the slowest `smoke` 432. |
+| 5 | the same | With all the faults for 22 s. 200,604 were served, with p99s of 616 and 384 ms, and a slowest `smoke` of 991. |
+
+Both passed every check.
+
+**The dip was made by asking for the status.** Both my guesses were wrong. New leaders were in place within 0.4 s. Two seconds later, the API's threads took about a core on both hospital machines whose threads I read first, and on the two that I read next, and the compiler one or two more.
+The runner's client had got a status that lacked the cut-off sites, and so asked every coordinator, each of which asked every building. For most it was the first request of their lives, so they also loaded the API's classes, and on the machine whose pauses I read that set off collections of 28 to 77 ms.
+Any client with the whole list of servers did the same at each poll. A client now asks at most six others.
+
+One hospital lost 3% of its firings in those seconds. Its heir ran on a machine whose host took 15 to 40% of its time, and it and the other survivor in turn gave the lead up for being short of processor time. That is not mended.

@@ -26,6 +26,9 @@ final class Failover {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 250;
 
+    /** Each one asks every building, so asking all of a health system's would slow it just when a line is down. */
+    private static final int MOST_ASKED_AT_ONCE = 6;
+
     private final List<Server> servers;
     private final Duration patience;
     private final AtomicInteger preferred = new AtomicInteger();
@@ -63,7 +66,7 @@ final class Failover {
     }
 
     /**
-     * A coordinator that is cut off from some of the others answers with only a part. Then every other is asked once, and their
+     * A coordinator that is cut off from some of the others answers with only a part. Then a few others are asked once, and their
      * answers are merged until they make a whole.
      */
     <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge) {
@@ -71,8 +74,9 @@ final class Failover {
         if (isWhole.test(best)) {
             return best;
         }
-        BlockingQueue<Reply<T>> replies = askOthers(preferred.get(), attempt);
-        for (int left = servers.size() - 1; left > 0 && !isWhole.test(best); left--) {
+        List<Integer> others = fewAfter(preferred.get());
+        BlockingQueue<Reply<T>> replies = ask(others, attempt);
+        for (int left = others.size(); left > 0 && !isWhole.test(best); left--) {
             Reply<T> reply = next(replies);
             T answer = reply.answer;
             if (answer != null) {
@@ -85,7 +89,7 @@ final class Failover {
         return best;
     }
 
-    /** For a question that changes nothing. Once a server has been silent, the others are asked all at once. */
+    /** For a question that changes nothing. Once a server has been silent, a few others are asked at once. */
     private <T> T runOnAny(Attempt<T> attempt) {
         long startedNs = System.nanoTime();
         Reply<T> answered = run(Duration.ZERO, server -> {
@@ -93,8 +97,9 @@ final class Failover {
             try {
                 return new Reply<>(asked, attempt.on(server));
             } catch (SocketTimeoutException silent) {
-                BlockingQueue<Reply<T>> replies = askOthers(asked, attempt);
-                for (int left = servers.size() - 1; left > 0; left--) {
+                List<Integer> others = fewAfter(asked);
+                BlockingQueue<Reply<T>> replies = ask(others, attempt);
+                for (int left = others.size(); left > 0; left--) {
                     Reply<T> reply = next(replies);
                     if (reply.answer != null) {
                         return reply;
@@ -113,8 +118,9 @@ final class Failover {
 
     /** A server other than this one that passes the test. */
     Optional<Server> otherThat(Server present, Attempt<Boolean> test) {
-        BlockingQueue<Reply<Boolean>> replies = askOthers(servers.indexOf(present), test);
-        for (int left = servers.size() - 1; left > 0; left--) {
+        List<Integer> others = fewAfter(servers.indexOf(present));
+        BlockingQueue<Reply<Boolean>> replies = ask(others, test);
+        for (int left = others.size(); left > 0; left--) {
             Reply<Boolean> reply = next(replies);
             if (Boolean.TRUE.equals(reply.answer)) {
                 return Optional.of(servers.get(reply.server));
@@ -131,18 +137,25 @@ final class Failover {
         preferred.set(servers.indexOf(server));
     }
 
-    private <T> BlockingQueue<Reply<T>> askOthers(int asked, Attempt<T> attempt) {
+    /** All the other servers, or a few that are spread over the list, where neighbours often share a site. */
+    private List<Integer> fewAfter(int asked) {
+        int others = servers.size() - 1;
+        int few = Math.min(others, MOST_ASKED_AT_ONCE);
+        return IntStream.range(0, few)
+                .mapToObj(place -> (asked + 1 + place * others / few) % servers.size())
+                .toList();
+    }
+
+    private <T> BlockingQueue<Reply<T>> ask(List<Integer> indexes, Attempt<T> attempt) {
         BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
 
-        IntStream.range(0, servers.size())
-                .filter(index -> index != asked)
-                .forEach(index -> inBackground(() -> {
-                    try {
-                        replies.add(new Reply<>(index, attempt.on(servers.get(index))));
-                    } catch (IOException | RuntimeException noAnswer) {
-                        replies.add(new Reply<>(index, null));
-                    }
-                }));
+        indexes.forEach(index -> inBackground(() -> {
+            try {
+                replies.add(new Reply<>(index, attempt.on(servers.get(index))));
+            } catch (IOException | RuntimeException noAnswer) {
+                replies.add(new Reply<>(index, null));
+            }
+        }));
         return replies;
     }
 
