@@ -41,7 +41,7 @@ final class QueueTrigger extends Trigger {
     @Override
     void follow(DerivedMatches derived, Matcher.@Nullable Solution oldest) {
         accountForPassedOver(derived);
-        List<Effect> takes = new ArrayList<>();
+        List<Effect> takes = new ArrayList<>(inputs.gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
             List<Effect> own = underWay.get(bound).takes();
@@ -50,7 +50,7 @@ final class QueueTrigger extends Trigger {
             }
             takes.addAll(own);
         }
-        Matcher.Solution next = takes.isEmpty() ? oldest : inputs.match(takes);
+        Matcher.Solution next = takes.size() == inputs.gone.size() ? oldest : inputs.match(takes);
         Match head = derived.timeline.current();
         if (head != null
                 && next != null
@@ -69,7 +69,8 @@ final class QueueTrigger extends Trigger {
         }
         followForemost(derived, head);
         if (next == null) {
-            if (bound == 0) {
+            // Until the copy shows a commit, it lacks what that put too, which may be the next match.
+            if (bound == 0 && inputs.gone.isEmpty()) {
                 retriedSinceWallUs = null;
                 pace.matchEnded();
             }
