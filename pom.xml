@@ -22,10 +22,12 @@
     <module>equipment/proxy</module>
     <module>equipment/modbus</module>
     <module>equipment/bacnet</module>
+    <module>equipment/mqtt-devices</module>
     <module>servers/replication</module>
     <module>servers/shard</module>
     <module>servers/coordinator</module>
     <module>plumbing/network</module>
+    <module>plumbing/broker</module>
     <module>servers/api</module>
     <module>servers/node</module>
     <module>tools/client</module>
@@ -234,6 +236,16 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-exporter</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-broker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-mqtt-devices</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -144,11 +144,18 @@ class WithoutAClusterTest(unittest.TestCase):
         self.assertIn('act ("speed", 0)', devices.text())
 
     def test_each_step_of_the_bacnet_example_prints_what_the_page_shows(self):
-        reader, shells = Reader(self), []
+        reader = Reader(self)
         (reader.folder / "examples").unlink()
         devices = shutil.copytree(ROOT / "examples/bacnet-fan", reader.folder / "examples/bacnet-fan") / "site/devices.csv"
         devices.write_text(devices.read_text().replace("7701", reader.ports["7701"]))
-        for language, text in all_blocks("examples/bacnet-fan/README.md"):
+        self.walk(reader, "examples/bacnet-fan/README.md")
+
+    def test_each_step_of_the_mqtt_example_prints_what_the_page_shows(self):
+        self.walk(Reader(self), "examples/mqtt-valve/README.md")
+
+    def walk(self, reader, page):
+        shells = []
+        for language, text in all_blocks(page):
             if language == "typed":
                 type_in(shells[-1], text.strip())
             elif language == "text":

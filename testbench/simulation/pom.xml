@@ -46,6 +46,10 @@
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
+      <artifactId>rouse-mqtt-devices</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
       <artifactId>rouse-modbus</artifactId>
     </dependency>
   </dependencies>

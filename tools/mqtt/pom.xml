@@ -28,9 +28,8 @@
       <artifactId>rouse-site</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.hivemq</groupId>
-      <artifactId>hivemq-mqtt-client</artifactId>
-      <version>1.4.2</version>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-broker</artifactId>
     </dependency>
   </dependencies>
 </project>

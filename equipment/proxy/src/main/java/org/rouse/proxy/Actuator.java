@@ -35,6 +35,9 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     /** Each such try takes a whole time-out, on a line that others may share. */
     private static final long AFTER_IGNORED_TRIES_US = 2_000_000;
 
+    /** The least time between two writes of a value that the device has yet to report. */
+    private static final long UNREPORTED_US = 5_000_000;
+
     private static final int PROMPT_TRIES = 3;
     private static final long LONG_AGO = Long.MIN_VALUE;
 
@@ -147,6 +150,12 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         if (reply instanceof Port.Accepted accepted) {
             if (!point.isReadable()) {
                 return new Actuator(wanted, new Stood(sent, sent.value), List.of(), isCurrent ? new Standing() : state);
+            }
+            if (point.reading() == Reading.REPORTED) {
+                return in(
+                        isCurrent
+                                ? new Owed(1, nowUs + UNREPORTED_US, null, Long.MAX_VALUE)
+                                : new Owed(0, LONG_AGO, null, Long.MAX_VALUE));
             }
             boolean isSlow = accepted.stillWorking() || point.reading() == Reading.FEEDBACK;
             long untilUs = nowUs + (isSlow ? SLOW_READ_BACK_US : READ_BACK_US);

@@ -51,6 +51,8 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
         DIRECT,
         /** What the equipment has made of the command, which may follow slowly. */
         FEEDBACK,
+        /** What the device has said of its own accord. Nothing tells whether a write arrived, so it is owed until it shows. */
+        REPORTED,
         /** The actuator is write-only. */
         NONE
     }

@@ -1,15 +1,23 @@
 package org.rouse.messages;
 
+import com.google.protobuf.Message;
 import org.rouse.messages.proto.BacnetSpec;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.MqttFieldSpec;
+import org.rouse.messages.proto.MqttSpec;
 
 /** What is true of wired equipment, whichever protocol reaches it. */
 public final class Wiring {
     private Wiring() {}
 
-    /** Whether the device's gateway keeps its locks and reaches it by wire. */
+    /** Whether the device's gateway keeps its locks and reaches it by wire, which may end at an MQTT broker. */
     public static boolean isWired(DeviceSpec device) {
-        return device.hasModbus() || device.hasBacnet();
+        return device.hasModbus() || device.hasBacnet() || device.hasMqtt();
+    }
+
+    /** What a gateway must be able to read to reach a wired device. */
+    public static Message link(DeviceSpec device) {
+        return device.hasMqtt() ? device.getMqtt() : device.hasBacnet() ? device.getBacnet() : device.getModbus();
     }
 
     /** Whether the output goes back to its controller's own value when Rouse commands nothing. */
@@ -24,6 +32,15 @@ public final class Wiring {
         spec.getObjectsList()
                 .forEach(object ->
                         mapping.addObjects(object.toBuilder().clearDeadband().clearTolerance()));
+        return mapping.build();
+    }
+
+    /** Which fields of which topic the points are. An edit of anything else needs no new join, and so may mend a pending command. */
+    public static MqttSpec mapping(MqttSpec spec) {
+        MqttSpec.Builder mapping = MqttSpec.newBuilder().setStateTopic(spec.getStateTopic());
+        spec.getFieldsList()
+                .forEach(field -> mapping.addFields(
+                        MqttFieldSpec.newBuilder().setPoint(field.getPoint()).setPath(field.getPath())));
         return mapping.build();
     }
 }

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.AlarmIds;
@@ -32,9 +34,16 @@ final class Views {
 
     static void answer(JsonGenerator json, String building, Answer answer) throws IOException {
         decision(json, building, answer.getDecision());
+        Set<String> unvoted = answer.getDecision().getOpsList().stream()
+                .filter(Op::getNoVote)
+                .map(Op::getBag)
+                .collect(Collectors.toSet());
         JsonWriter.objects(json, "parts", answer.getPartsList(), part -> {
             json.writeStringField("device", part.getDevice());
             json.writeStringField("state", Protos.word(part.getState()));
+            if (unvoted.contains(part.getDevice())) {
+                json.writeBooleanField("no_vote", true);
+            }
             if (!part.getApart().isEmpty()) {
                 json.writeStringField("apart", part.getApart());
             }
@@ -82,6 +91,9 @@ final class Views {
             json.writeStringField("bag", op.getBag());
             if (op.getStage() > 0) {
                 json.writeNumberField("stage", op.getStage());
+            }
+            if (op.getNoVote()) {
+                json.writeBooleanField("no_vote", true);
             }
             if (op.getToOtherSite()) {
                 json.writeBooleanField("to_other_site", true);
@@ -133,6 +145,9 @@ final class Views {
         JsonWriter.objects(json, "entries", bag.getEntriesList(), entry -> entry(json, entry));
         if (bag.getHoldsCount() > 0) {
             JsonWriter.objects(json, "holds", bag.getHoldsList(), hold -> RowWriter.write(json, hold));
+        }
+        if (bag.getNoVote()) {
+            json.writeBooleanField("no_vote", true);
         }
         if (!bag.getHealth().isEmpty()) {
             json.writeStringField("health", bag.getHealth());

@@ -1096,6 +1096,7 @@ components:
         owner: {type: string, nullable: true, description: Of a hold or release.}
         for_ms: {type: integer, format: int64, description: Of a timed hold.}
         preempts: {type: boolean, description: Of a release that has no line. A safety put has ended this lower hold.}
+        no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         ends_nothing: {type: boolean, description: Of a release whose owner had no hold at its priority.}
         held_by:
           type: object
@@ -1110,6 +1111,7 @@ components:
       properties:
         device: {type: string}
         state: {type: string, enum: [pending, applied, overdue, dropped, superseded]}
+        no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         apart: {type: string, description: "Only if the part did not stand together with a timed hold of its stage, or may not have. It says why."}
     Tuple:
       type: array
@@ -1130,6 +1132,7 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         holds: {type: array, description: "Of a device, if it has any. Its entries are the base values.", items: {$ref: "#/components/schemas/HoldRow"}}
         health: {type: string, description: Of wired equipment.}
+        no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         standing: {type: array, description: "Of wired equipment: where its actuators were last read to stand. Empty while it does not answer.", items: {$ref: "#/components/schemas/Tuple"}}
     Bags:
       type: object

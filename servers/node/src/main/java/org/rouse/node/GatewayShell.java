@@ -18,10 +18,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.client.BacnetAdapter;
+import org.rouse.broker.BrokerSettings;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
 import org.rouse.modbus.ModbusAdapter;
 import org.rouse.modbus.io.TcpNetwork;
+import org.rouse.mqttdevices.BrokerLink;
+import org.rouse.mqttdevices.MqttAdapter;
+import org.rouse.mqttdevices.io.ReconnectingLink;
 import org.rouse.network.Credentials;
 import org.rouse.network.Network;
 import org.rouse.network.NodeCredentials;
@@ -69,13 +73,14 @@ public final class GatewayShell {
             Function<String, InetSocketAddress> radios,
             Protocol protocol,
             @Nullable Path data,
-            BacnetAccess bacnet) {
+            BacnetAccess bacnet,
+            @Nullable BrokerSettings broker) {
         public Settings(
                 List<Path> credentials,
                 Map<String, InetSocketAddress> coordinators,
                 Function<String, InetSocketAddress> radios,
                 Protocol protocol) {
-            this(credentials, coordinators, radios, protocol, null, BacnetAccess.UNICAST);
+            this(credentials, coordinators, radios, protocol, null, BacnetAccess.UNICAST, null);
         }
     }
 
@@ -116,7 +121,10 @@ public final class GatewayShell {
                         transport.self(),
                         loop,
                         Threads.freshRandom(),
-                        List.of(new ModbusAdapter(new TcpNetwork(loop), loop), shared.bacnet(settings.bacnet())),
+                        List.of(
+                                new ModbusAdapter(new TcpNetwork(loop), loop),
+                                shared.bacnet(settings.bacnet()),
+                                new MqttAdapter(shared.broker(settings.broker(), transport.self()), loop)),
                         new EquipmentFolder(own, loop, disk, GatewayShell::halt)));
             }
             loop.execute(gateway::start);
@@ -187,6 +195,14 @@ public final class GatewayShell {
                 bacnet = new BacnetAdapter(access.open(threads, loop), loop, Threads.freshRandom());
             }
             return bacnet;
+        }
+
+        BrokerLink broker(@Nullable BrokerSettings settings, String gateway) throws IOException {
+            if (settings == null) {
+                return BrokerLink.NONE;
+            }
+            return new ReconnectingLink(
+                    settings, gateway, task -> threads.pool("broker", 1).execute(task));
         }
 
         RemoteRadios radiosAt(InetSocketAddress address) throws IOException {

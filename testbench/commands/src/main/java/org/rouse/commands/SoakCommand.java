@@ -8,6 +8,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.Sweep;
+import org.rouse.simulation.wired.ValveSoak;
 import org.rouse.simulation.wired.WiredSoak;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +53,11 @@ public final class SoakCommand implements Callable<Integer> {
     private boolean bacnet;
 
     @Option(
+            names = "--mqtt",
+            description = "Play devices over MQTT, with bridges that echo, retain, lose commands and restart.")
+    private boolean mqtt;
+
+    @Option(
             names = "--rooms",
             description = "Play histories of one room under outages, which try when rules fire and what they record.")
     private boolean rooms;
@@ -74,7 +80,10 @@ public final class SoakCommand implements Callable<Integer> {
         if (rough && skipRough) {
             throw Exit.badInput("--rough with --skip-rough would play nothing; leave one out");
         }
-        wired |= bacnet;
+        if (mqtt && (wired || bacnet)) {
+            throw Exit.badInput("--mqtt plays other seeds than --wired and --bacnet; leave one out");
+        }
+        wired |= bacnet || mqtt;
         if (wired && (rough || skipRough)) {
             throw Exit.badInput("--wired has no rough seeds; leave out --rough and --skip-rough");
         }
@@ -113,7 +122,7 @@ public final class SoakCommand implements Callable<Integer> {
                                                 : bacnet
                                                         ? " --bacnet"
                                                         : wired
-                                                                ? " --wired"
+                                                                ? (mqtt ? " --mqtt" : " --wired")
                                                                 : rooms ? " --rooms" : sites ? " --sites" : "")
                                         + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
@@ -134,6 +143,9 @@ public final class SoakCommand implements Callable<Integer> {
         }
         if (rooms) {
             return Soak.runRoom(seed, folder);
+        }
+        if (mqtt) {
+            return ValveSoak.run(seed, folder);
         }
         return wired
                 ? WiredSoak.run(bacnet ? WiredSoak.Bus.BACNET : WiredSoak.Bus.MODBUS, seed, folder)

@@ -14,6 +14,7 @@ import org.rouse.gateway.Protocol;
 import org.rouse.hardware.LockObserver;
 import org.rouse.messages.proto.Decision;
 import org.rouse.modbus.ModbusAdapter;
+import org.rouse.mqttdevices.MqttAdapter;
 import org.rouse.platform.VirtualClock;
 import org.rouse.proxy.EquipmentHost;
 import org.rouse.record.FaultLine;
@@ -25,12 +26,13 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.simulation.equipment.SimulatedBacnet;
 import org.rouse.simulation.equipment.SimulatedBridge;
+import org.rouse.simulation.equipment.SimulatedBroker;
 import org.rouse.simulation.equipment.SimulatedEquipmentDisk;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
-/** A simulated campus whose gateways reach their wired equipment through simulated bridges and a simulated BACnet. Its radio devices are one lossy hop away. */
+/** A simulated campus whose gateways reach their wired equipment through simulated bridges, BACnet and a broker. Its radio devices are one lossy hop away. */
 public final class WiredCampus {
     private static final long STEP_US = 20_000;
     private static final long PATIENCE_US = 60_000_000;
@@ -40,6 +42,7 @@ public final class WiredCampus {
     private final Site site;
     private final SimulatedCampus campus;
     private final SimulatedBacnet bacnet;
+    private final SimulatedBroker broker;
     private final Map<String, SimulatedEquipmentDisk> disks = new HashMap<>();
 
     /** The bridges are by their host names. */
@@ -54,6 +57,7 @@ public final class WiredCampus {
         this.clock = clock;
         this.files = files;
         bacnet = new SimulatedBacnet(clock);
+        broker = new SimulatedBroker(clock);
         site = SiteLoader.load(files);
         Map<String, Link> links = new HashMap<>();
         site.devices().forEach(device -> links.put(device.name(), new Link(1, 0.1)));
@@ -80,7 +84,8 @@ public final class WiredCampus {
                                             .connect(peer, listener),
                                     loop),
                             new BacnetAdapter(
-                                    bacnet.join(gateway, loop), loop, new SplittableRandom(seed + clock.nowUs()))),
+                                    bacnet.join(gateway, loop), loop, new SplittableRandom(seed + clock.nowUs())),
+                            new MqttAdapter(broker.join(gateway), loop)),
                     disk(gateway).mountedBy(loop));
         });
     }
@@ -101,6 +106,10 @@ public final class WiredCampus {
 
     public SimulatedCampus campus() {
         return campus;
+    }
+
+    public SimulatedBroker broker() {
+        return broker;
     }
 
     public SimulatedBacnet bacnet() {

@@ -44,14 +44,16 @@ class ArchitectureTest {
             proxy: device gateway
             modbus: proxy
             bacnet: proxy site
+            client:
+            broker: client
+            mqttdevices: proxy broker
             replication: platform
             shard: messages replication
             coordinator: shard site
             network: platform wire
             api: coordinator network
-            node: api modbus bacnet tether
-            client:
-            mqtt: client platform site
+            node: api modbus bacnet mqttdevices tether
+            mqtt: broker platform site
             importer: bacnet
             exporter: bacnet client
             cli: node mqtt importer exporter
@@ -59,7 +61,7 @@ class ArchitectureTest {
             record: tuples
             hardware: device tether scenario record
             verification: scenario record
-            simulation: coordinator modbus bacnet hardware verification
+            simulation: coordinator modbus bacnet mqttdevices hardware verification
             launch: node client simulation
             sequences: coordinator gateway hardware
             commands: cli launch sequences
@@ -77,6 +79,7 @@ class ArchitectureTest {
             "proxy",
             "modbus",
             "bacnet",
+            "mqttdevices",
             "replication",
             "shard",
             "coordinator",
@@ -89,13 +92,16 @@ class ArchitectureTest {
 
     private static final String REAL_UDP = "org.rouse.bacnet.io";
 
+    private static final String REAL_BROKER = "org.rouse.mqttdevices.io";
+
     private static final String REAL_FILES = "org.rouse.proxy.io";
 
     private static final Pattern OUTSIDE_TYPES = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.Thread",
             "org\\.rouse\\.replication\\.disk\\.file\\..*",
-            "org\\.rouse\\.(proxy|modbus|bacnet)\\.io\\..*",
+            "org\\.rouse\\.(proxy|modbus|bacnet|mqttdevices)\\.io\\..*",
+            "org\\.rouse\\.broker\\..*",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom|locks\\.LockSupport)",
             "java\\.security\\.SecureRandom",
@@ -183,7 +189,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(packages)
                 .and()
-                .resideOutsideOfPackages(REAL_DISK, REAL_BUS, REAL_UDP, REAL_FILES)
+                .resideOutsideOfPackages(REAL_DISK, REAL_BUS, REAL_UDP, REAL_BROKER, REAL_FILES)
                 .should()
                 .accessTargetWhere(describe("it is a clock, thread, socket or random source", ArchitectureTest::leaks));
     }

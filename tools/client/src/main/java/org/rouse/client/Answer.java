@@ -55,6 +55,7 @@ public record Answer(
      * @param preempts of a release that has no line: a {@code safety} put has ended this lower hold
      * @param endsNothing of a release whose owner had no hold at its priority
      * @param heldBy the hold that kept the output at another value, or that keeps it after a release
+     * @param noVote its device is reached over MQTT, and was not asked before the commit
      */
     public record Op(
             String op,
@@ -78,7 +79,9 @@ public record Answer(
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean endsNothing,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Holder heldBy) {
+            Holder heldBy,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noVote) {
         public Op {
             tuple = Bag.decimals(tuple);
         }
@@ -95,11 +98,14 @@ public record Answer(
      * A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped} or {@code superseded}.
      *
      * @param apart why it did not stand together with a timed hold of its stage, or may not have
+     * @param noVote as in {@link Op}
      */
     public record Part(
             String device,
             String state,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String apart) {}
+            String apart,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noVote) {}
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.broker.BrokerSettings;
 import org.rouse.client.AlarmWatch;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
@@ -52,11 +53,16 @@ public final class Bridge implements RouseClient.Watcher {
     private String state = "";
     private String trouble = "";
 
-    public Bridge(RouseClient cluster, BrokerSettings settings, boolean acceptsTransactions, Consumer<String> log)
+    public Bridge(
+            RouseClient cluster,
+            BrokerSettings settings,
+            String prefix,
+            boolean acceptsTransactions,
+            Consumer<String> log)
             throws IOException {
         this.cluster = cluster;
         this.log = log;
-        broker = new Broker(settings, log);
+        broker = new Broker(settings, prefix, log);
         outbox = new UnconfirmedEvents(broker);
         alarms = new AlarmList(broker);
         orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;

@@ -2,34 +2,22 @@ package org.rouse.mqtt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.exceptions.ConnectionClosedException;
-import com.hivemq.client.mqtt.exceptions.MqttClientStateException;
-import com.hivemq.client.mqtt.exceptions.MqttSessionExpiredException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
-import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
-import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
-import com.hivemq.client.mqtt.mqtt5.message.auth.Mqtt5SimpleAuth;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.rouse.client.Trust;
+import org.rouse.broker.BrokerConnection;
+import org.rouse.broker.BrokerSettings;
 
 /**
  * The connection to the broker, which any thread may publish on. Topics are given without the prefix.
@@ -44,12 +32,9 @@ final class Broker {
     static final int MOST_BREAKS = 3;
 
     private static final int MOST_UNACKNOWLEDGED = 256;
-    private static final int LARGEST_PACKET_BYTES = 1 << 20;
-    private static final int KEEP_ALIVE_S = 10;
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final String prefix;
-    private final Duration patience;
+    private final BrokerConnection connection;
     private final Mqtt5AsyncClient client;
     private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_UNACKNOWLEDGED);
@@ -58,7 +43,6 @@ final class Broker {
     private final Map<String, Retained> untaken = new ConcurrentHashMap<>();
 
     private final AtomicLong lost = new AtomicLong();
-    private final AtomicLong connections = new AtomicLong();
 
     enum Fate {
         TAKEN,
@@ -76,73 +60,38 @@ final class Broker {
         }
     }
 
-    Broker(BrokerSettings settings, Consumer<String> log) throws IOException {
-        this(settings, log, PATIENCE);
+    Broker(BrokerSettings settings, String prefix, Consumer<String> log) throws IOException {
+        this(settings, prefix, log, BrokerConnection.PATIENCE);
     }
 
-    Broker(BrokerSettings settings, Consumer<String> log, Duration patience) throws IOException {
-        this.patience = patience;
+    Broker(BrokerSettings settings, String prefix, Consumer<String> log, Duration patience) throws IOException {
+        if (!prefix.matches("[\\w.:-][\\w.:/-]{0,99}") || prefix.endsWith("/")) {
+            throw new IllegalArgumentException("a prefix is a topic of at most 100 letters, digits and - _ . : /");
+        }
         this.log = log;
-        prefix = settings.prefix() + "/";
-        Mqtt5ClientBuilder builder = Mqtt5Client.builder()
-                // One name for each prefix, so that the broker drops an old connection, and its will, before the new
-                // one speaks.
-                .identifier("rouse-bridge-" + settings.prefix())
-                .serverHost(settings.url().getHost())
-                .serverPort(settings.port())
-                .willPublish(message(STATUS, "offline".getBytes(UTF_8), true));
-        if (settings.isTls()) {
-            Path authority = settings.authority();
-            ClientCertificate certificate = settings.certificate();
-            builder = builder.sslConfig(MqttClientSslConfig.builder()
-                    .keyManagerFactory(certificate == null ? null : certificate.load())
-                    .trustManagerFactory(authority == null ? null : Trust.in(authority))
-                    .build());
-        }
-        if (settings.user() != null) {
-            var login = Mqtt5SimpleAuth.builder().username(settings.user());
-            Path password = settings.passwordFile();
-            builder = builder.simpleAuth((password == null
-                            ? login
-                            : login.password(Files.readString(password).strip().getBytes(UTF_8)))
-                    .build());
-        }
-        client = builder.buildAsync();
+        this.prefix = prefix + "/";
+        // One name for each prefix, so that the broker drops an old connection and its will before the new one speaks.
+        connection = new BrokerConnection(
+                settings, "rouse-bridge-" + prefix, message(STATUS, "offline".getBytes(UTF_8), true), patience);
+        client = connection.client();
     }
 
     boolean isConnected() {
-        return client.getState().isConnected();
+        return connection.isConnected();
     }
 
     /** Another number for each connection. */
     long connection() {
-        return connections.get();
+        return connection.number();
     }
 
     void connect() throws IOException, InterruptedException {
-        connections.incrementAndGet();
-        CompletableFuture<?> connecting = client.connectWith()
-                .cleanStart(true)
-                .keepAlive(KEEP_ALIVE_S)
-                .restrictions()
-                // The library hands an alias on before it finds a message too large, and then sends others to the wrong
-                // topic.
-                .sendTopicAliasMaximum(0)
-                .maximumPacketSize(LARGEST_PACKET_BYTES)
-                .applyRestrictions()
-                .send();
-        try {
-            await(connecting);
-        } catch (IOException failed) {
-            // The library waits longer than this. A session that opened now would have no subscription, for good.
-            var unused = connecting.thenCompose(late -> client.disconnect());
-            throw failed;
-        }
+        connection.connect();
         repeatDeletions();
     }
 
     void disconnect() throws IOException, InterruptedException {
-        await(client.disconnect());
+        connection.await(client.disconnect());
     }
 
     /** Hands over the last level of the topic, and the message, for as long as this connection lasts. */
@@ -155,7 +104,7 @@ final class Broker {
             }
         });
         try {
-            await(client.subscribeWith()
+            connection.await(client.subscribeWith()
                     .topicFilter(start + "+")
                     .qos(MqttQos.AT_LEAST_ONCE)
                     .retainHandling(Mqtt5RetainHandling.DO_NOT_SEND)
@@ -229,9 +178,7 @@ final class Broker {
         room.acquireUninterruptibly();
         var unused = client.publish(message).whenComplete((result, failure) -> {
             Throwable error = failure != null ? failure : result.getError().orElse(null);
-            boolean broke = error instanceof MqttSessionExpiredException
-                    || error instanceof MqttClientStateException
-                    || error instanceof ConnectionClosedException;
+            boolean broke = BrokerConnection.isBreak(error);
             try {
                 then.accept(error == null ? Fate.TAKEN : broke ? Fate.LOST : Fate.REFUSED);
             } finally {
@@ -273,19 +220,5 @@ final class Broker {
                 .qos(MqttQos.AT_LEAST_ONCE)
                 .retain(retained)
                 .build();
-    }
-
-    private void await(CompletableFuture<?> work) throws IOException, InterruptedException {
-        try {
-            work.get(patience.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException failure) {
-            Throwable cause = failure;
-            while (cause.getCause() != null) {
-                cause = cause.getCause();
-            }
-            throw new IOException("the broker: " + cause.getMessage(), failure);
-        } catch (TimeoutException late) {
-            throw new IOException("the broker does not answer", late);
-        }
     }
 }

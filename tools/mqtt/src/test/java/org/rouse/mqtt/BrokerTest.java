@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.rouse.broker.BrokerSettings;
 
 class BrokerTest {
     private static final byte[] CONNACK = {0x20, 3, 0, 0, 0};
@@ -18,7 +19,7 @@ class BrokerTest {
     void aSessionThatOpensAfterTheBridgeGaveUpIsClosed() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
-            Broker broker = new Broker(new BrokerSettings(url, null, null, null, "p", null), line -> {}, Duration.ZERO);
+            Broker broker = new Broker(new BrokerSettings(url, null, null, null, null), "p", line -> {}, Duration.ZERO);
             assertThatThrownBy(broker::connect).hasMessage("the broker does not answer");
 
             try (Socket late = server.accept()) {

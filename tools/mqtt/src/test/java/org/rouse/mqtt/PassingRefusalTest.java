@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
 
 /** A broker refuses everything for a while, as when its access list is wrong. */
@@ -29,7 +30,8 @@ class PassingRefusalTest {
 
     private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     private final Broker broker = new Broker(
-            new BrokerSettings(URI.create("mqtt://127.0.0.1:" + server.getLocalPort()), null, null, null, "p", null),
+            new BrokerSettings(URI.create("mqtt://127.0.0.1:" + server.getLocalPort()), null, null, null, null),
+            "p",
             line -> {});
 
     /** As "topic payload". */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RouseClient;
 import org.rouse.platform.Stillness;
@@ -216,7 +217,7 @@ class UnconfirmedEventsTest {
 
     private static Broker brokerAt(ServerSocket server) throws IOException {
         URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
-        return new Broker(new BrokerSettings(url, null, null, null, "p", null), line -> {});
+        return new Broker(new BrokerSettings(url, null, null, null, null), "p", line -> {});
     }
 
     private static Socket connect(Broker broker, ServerSocket server) throws Exception {

@@ -46,6 +46,7 @@ final class RuleDraft {
     private Lookup.@Nullable Label dwellLabel;
     private boolean watchOnly;
     private boolean acrossSites;
+    private boolean withoutVotes;
     private boolean mistaken;
 
     RuleDraft(int start, Definitions definitions) {
@@ -97,6 +98,11 @@ final class RuleDraft {
     void acrossSites(int number) {
         requireOption("across sites", acrossSites ? this : null, number);
         acrossSites = true;
+    }
+
+    void withoutVotes(int number) {
+        requireOption("without votes", withoutVotes ? this : null, number);
+        withoutVotes = true;
     }
 
     void every(Token words) {
@@ -268,6 +274,7 @@ final class RuleDraft {
                 watchOnly);
         boolean needsVersion4 = definitions.needsVersion4
                 || !rule.firesOnMatches()
+                || withoutVotes
                 || dwellLabel != null
                 || Stream.concat(filters.stream(), loops.stream().map(RuleFile.Loop::where))
                         .anyMatch(where -> !where.presences().isEmpty());
@@ -279,7 +286,8 @@ final class RuleDraft {
                 List.copyOf(filters),
                 Map.copyOf(definitions.lookups),
                 dwellLabel,
-                needsVersion4);
+                needsVersion4,
+                withoutVotes);
     }
 
     private void requireOption(String option, @Nullable Object earlier, int number) {

@@ -40,6 +40,7 @@ public record RuleFile(
      * @param lookups by their variables
      * @param dwellLabel the label that gives the time of {@code when for}, if one does
      * @param needsVersion4 whether a coordinator of an earlier cluster version could not read it
+     * @param withoutVotes whether it says that it may change other bags together with an actuator that cannot vote
      */
     public record RuleTemplate(
             int line,
@@ -49,7 +50,8 @@ public record RuleFile(
             List<Where> filters,
             Map<String, Lookup> lookups,
             Lookup.@Nullable Label dwellLabel,
-            boolean needsVersion4) {}
+            boolean needsVersion4,
+            boolean withoutVotes) {}
 
     /** A {@code never}, with placeholders and globs in its names. */
     public record InterlockTemplate(

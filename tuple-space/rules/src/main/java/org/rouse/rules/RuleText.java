@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.grammar.RuleLexer;
 import org.rouse.rules.grammar.RuleParser;
 import org.rouse.tuples.Pattern;
 
@@ -61,7 +62,12 @@ public final class RuleText {
 
     /** Whether a client's lines begin with {@code across sites}. */
     public static boolean isAcrossSites(String text) {
-        return text.contains("across") && new Statements(text).skipAcrossSites();
+        return text.contains("across") && new Statements(text).skipOptions().contains(RuleLexer.ACROSS);
+    }
+
+    /** Whether a client's lines begin with {@code without votes}. */
+    public static boolean isWithoutVotes(String text) {
+        return text.contains("without") && new Statements(text).skipOptions().contains(RuleLexer.UNVOTED);
     }
 
     /** Whether these lines, as they are printed, have an operator that came with cluster version 4. */
@@ -86,7 +92,7 @@ public final class RuleText {
         Statements statements = new Statements(text);
         Scope scope = new Scope(List.of(), whole);
         scope.bind(bound);
-        statements.skipAcrossSites();
+        statements.skipOptions();
         List<Line> lines = new ArrayList<>();
         while (statements.hasNext()) {
             RuleParser.LineContext parsed = statements.line();

@@ -36,10 +36,13 @@ final class Statements {
         return tokens.LA(1) != Token.EOF;
     }
 
-    /** Passes over the words {@code across sites}, and tells whether they came next. */
-    boolean skipAcrossSites() {
-        boolean found = hasNext() && tokens.LA(1) == RuleLexer.ACROSS;
-        if (found) {
+    /** Passes over {@code across sites} and {@code without votes}, and gives the token types of those that came next. */
+    List<Integer> skipOptions() {
+        List<Integer> found = new ArrayList<>(0);
+        while (hasNext()
+                && (tokens.LA(1) == RuleLexer.ACROSS || tokens.LA(1) == RuleLexer.UNVOTED)
+                && !found.contains(tokens.LA(1))) {
+            found.add(tokens.LA(1));
             tokens.consume();
         }
         return found;

@@ -117,6 +117,10 @@ final class InterlockBook {
         if (point == null) {
             return () -> RuleCheck.noSuchPoint(line.point(), device.points());
         }
+        if (device.cannotVote() && point.role() == Point.Role.ACTUATOR) {
+            return () ->
+                    "an actuator over MQTT cannot vote and may act late, so no interlock can name it; use a device on the radio, Modbus or BACnet";
+        }
         String objection = objection(point, line.condition());
         return objection == null ? null : () -> objection;
     }

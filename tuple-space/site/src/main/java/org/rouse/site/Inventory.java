@@ -30,13 +30,15 @@ final class Inventory {
                     List.of("allowance_ua", "out_of_service"))
             .withLabelColumns(List.of("mains", HeartbeatPolicy.COLUMN, HardwareIds.COLUMN))
             .withLabelColumns(ModbusColumns.OF_DEVICES)
-            .withLabelColumns(BacnetColumns.OF_DEVICES);
+            .withLabelColumns(BacnetColumns.OF_DEVICES)
+            .withLabelColumns(MqttColumns.OF_DEVICES);
     static final Table POINT_TABLE = new Table(
                     POINTS,
                     List.of("device", "point", "role", "type"),
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
             .withLabelColumns(RegisterRow.COLUMNS)
-            .withLabelColumns(ObjectRow.COLUMNS);
+            .withLabelColumns(ObjectRow.COLUMNS)
+            .withLabelColumns(MqttFieldRow.COLUMNS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
     private static final Duration SHORTEST_WITHOUT_CALLS = Duration.ofMillis(300);
 
@@ -58,7 +60,10 @@ final class Inventory {
         this.mistakes = mistakes;
         this.warnings = warnings;
         open = new OpenPoints(mistakes.stricter());
-        protocols = List.of(new ModbusColumns(mistakes, warnings), new BacnetColumns(mistakes, warnings));
+        protocols = List.of(
+                new ModbusColumns(mistakes, warnings),
+                new BacnetColumns(mistakes, warnings),
+                new MqttColumns(mistakes, warnings));
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
@@ -134,7 +139,7 @@ final class Inventory {
             labelHeadings.addAll(row.header().labels().keySet());
         }
         String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row, mistakes), "");
-        boolean wired = row.has(ModbusColumns.HOST) || BacnetColumns.isController(row);
+        boolean wired = row.has(ModbusColumns.HOST) || BacnetColumns.isController(row) || MqttColumns.isDevice(row);
         SiteDevice device = new SiteDevice(
                 name,
                 mistakes.cell(DEVICES, row, () -> gatewayNames.referTo(row, "gateway"), ""),
@@ -257,6 +262,14 @@ final class Inventory {
                             row.line(),
                             "this point has a " + ObjectRow.OBJECT + ", and " + device.name()
                                     + " is no BACnet controller");
+        }
+        if (row.has(MqttFieldRow.FIELD)) {
+            mistakes.stricter()
+                    .add(
+                            POINTS,
+                            row.line(),
+                            "this point has an " + MqttFieldRow.FIELD + ", and " + device.name()
+                                    + " is no device over MQTT");
         }
         if (row.has("register")) {
             mistakes.stricter()

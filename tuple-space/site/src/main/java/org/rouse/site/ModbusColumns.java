@@ -77,7 +77,9 @@ final class ModbusColumns implements WiredColumns {
     @Override
     public void addDevice(String name, Row row) {
         if (!row.has(HOST)) {
-            if (!row.has("wake_period_s") && BacnetColumns.OF_DEVICES.stream().noneMatch(row::has)) {
+            if (!row.has("wake_period_s")
+                    && BacnetColumns.OF_DEVICES.stream().noneMatch(row::has)
+                    && MqttColumns.OF_DEVICES.stream().noneMatch(row::has)) {
                 lookalikes.checkDevice(row);
             }
             return;

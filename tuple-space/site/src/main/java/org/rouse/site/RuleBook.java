@@ -246,6 +246,7 @@ final class RuleBook {
             if (templates.isForOneBuilding(file)) {
                 needingVersion4.add(name);
             }
+            check.votes(rules.get(rules.size() - 1), template.withoutVotes());
             checkSites(rules.get(rules.size() - 1), file, template.line());
             dead.rule(rules.get(rules.size() - 1), file, template.line());
             leftStanding.rule(rules.get(rules.size() - 1), file, template.line());

@@ -1,6 +1,7 @@
 package org.rouse.site;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,9 @@ import org.rouse.rules.Lookup;
 import org.rouse.rules.Names;
 import org.rouse.rules.Operator;
 import org.rouse.rules.PiBlock;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.UnvotedLines;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 
@@ -27,6 +31,7 @@ final class RuleCheck {
     private final Map<String, Point.Type> variableTypes = new HashMap<>();
     private final Map<String, String> shownAs = new HashMap<>(0);
     private final Map<String, Integer> linesByDevice = new HashMap<>();
+    private final Map<Line, Integer> unvoted = new LinkedHashMap<>(0);
 
     RuleCheck(String file, Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.file = file;
@@ -52,7 +57,7 @@ final class RuleCheck {
         if (bag == null) {
             return;
         }
-        String objection = objectionToBagLine(line, bag);
+        String objection = objectionToBagLine(line, bag, number);
         if (objection != null) {
             mistakes.add(file, number, objection, () -> bag + ": " + objection);
         }
@@ -69,6 +74,17 @@ final class RuleCheck {
         }
     }
 
+    /** Checks the whole rule's lines on actuators that cannot vote. */
+    void votes(Rule rule, boolean withoutVotes) {
+        boolean needsVotes = !unvoted.isEmpty() && !withoutVotes && UnvotedLines.changeSeveralBags(rule.lines());
+        unvoted.forEach((line, number) -> {
+            String objection = UnvotedLines.objection(line, rule.priority() == Priority.SAFETY, needsVotes);
+            if (objection != null) {
+                mistakes.add(file, number, objection, () -> line.bag() + ": " + objection);
+            }
+        });
+    }
+
     private boolean mayBeAnActuator(Line.Put put) {
         SiteDevice device = inventory.device(put.bag());
         String name = pointNamedBy(put);
@@ -76,7 +92,7 @@ final class RuleCheck {
         return point == null ? inventory.deviceNames().has(put.bag()) : point.role() == Point.Role.ACTUATOR;
     }
 
-    private @Nullable String objectionToBagLine(Line line, String bag) {
+    private @Nullable String objectionToBagLine(Line line, String bag, int number) {
         if (bag.equals(Names.CLOCK)) {
             String objection = ClockLines.objectionToDate(line);
             return objection != null ? objection : objectionToPointLine(line, CLOCK, true, point -> false);
@@ -91,6 +107,10 @@ final class RuleCheck {
                             && !inventory.deviceNames().has(bag)
                     ? "hold and release are for a device's actuator, and this is not a device"
                     : null;
+        }
+        Point named = device.cannotVote() ? device.point(String.valueOf(pointNamedBy(line))) : null;
+        if (named != null && named.role() == Point.Role.ACTUATOR) {
+            unvoted.putIfAbsent(line, number);
         }
         if (linesByDevice.merge(bag, 1, Integer::sum) == Limits.DEVICE_LINES + 1) {
             return "at most " + Limits.DEVICE_LINES + " lines of a rule may name one device";

@@ -62,6 +62,10 @@ public record SiteDevice(
                         .orElse(true);
     }
 
+    public boolean cannotVote() {
+        return wiring instanceof MqttLink;
+    }
+
     public String building() {
         return Names.building(name);
     }

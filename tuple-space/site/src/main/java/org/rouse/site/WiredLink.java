@@ -1,4 +1,4 @@
 package org.rouse.site;
 
 /** How a gateway reaches a piece of wired equipment. */
-public sealed interface WiredLink permits ModbusLink, BacnetLink {}
+public sealed interface WiredLink permits ModbusLink, BacnetLink, MqttLink {}

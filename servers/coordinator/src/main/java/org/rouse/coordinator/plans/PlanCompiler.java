@@ -148,6 +148,7 @@ public final class PlanCompiler {
                     .setOutOfService(device.outOfService());
             ModbusSpecs.addIfWired(device, spec);
             BacnetSpecs.addIfWired(device, spec);
+            MqttSpecs.addIfWired(device, spec);
             book.fit(spec);
             checkUnitIsMeant(spec);
             claimHardware(spec, namesByHardwareId);

@@ -73,6 +73,7 @@ public final class Strandings {
                     .addAllPoints(device.getPointsList())
                     .setModbus(ModbusMappings.of(device.getModbus()))
                     .setBacnet(Wiring.mapping(device.getBacnet()))
+                    .setMqtt(Wiring.mapping(device.getMqtt()))
                     .build();
         }
     }

@@ -41,8 +41,7 @@ final class CellVersions {
         Map<Boolean, List<DeviceSpec>> byReadable = members.stream()
                 .collect(Collectors.partitioningBy(device -> !Wiring.isWired(device)
                         || Release.CURRENT.isReadableAt(
-                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION),
-                                device.hasBacnet() ? device.getBacnet() : device.getModbus())));
+                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), Wiring.link(device))));
         if (members.stream().anyMatch(device -> device.getCell().equals(gateway))) {
             long sinceUs = withheld == null ? wallUs : withheld.getSinceUs();
             List<DeviceSpec> unreadable = requireNonNull(byReadable.get(false));

@@ -155,12 +155,18 @@ final class DeviceAlarms {
                 + device + "' ends this";
     }
 
+    private boolean isOverMqtt(String device) {
+        return requireNonNull(tenure.plan().devices().get(device)).hasMqtt();
+    }
+
     private String fault(String device) {
         DeviceState state = tenure.state().device(device);
         List<String> points =
                 state.unreadable(requireNonNull(tenure.plan().devices().get(device)));
         return state.unfit() || points.isEmpty()
-                ? "the device reports a fault"
+                ? isOverMqtt(device)
+                        ? "its bridge is set to echo commands, or its broker refuses them; the gateway's log says which"
+                        : "the device reports a fault"
                 : "it has no reading of " + String.join(", ", points)
                         + ": the sensor gives no value, or one outside the point's min and max";
     }
@@ -188,7 +194,10 @@ final class DeviceAlarms {
         }
         String trouble =
                 switch (fitness) {
-                    case SILENT -> "the device does not answer";
+                    case SILENT ->
+                        isOverMqtt(device)
+                                ? "it has not reported within its mqtt_max_age_s or since its gateway started, or the broker is away; the gateway's log says which"
+                                : "the device does not answer";
                     case FAULT -> fault(device);
                     case OVERRIDE -> override(device);
                     case MISMATCH ->

@@ -67,6 +67,7 @@ public final class Reads {
         DeviceSpec device = tenure.plan().devices().get(name);
         if (device != null && Wiring.isWired(device)) {
             share.setHealth(HealthFacts.word(tenure.state(), device))
+                    .setNoVote(device.hasMqtt())
                     .addAllStanding(Standings.of(tenure.state(), device));
         }
         Consumer<Iterator<Entry>> finish = found -> {

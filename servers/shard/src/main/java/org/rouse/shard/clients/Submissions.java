@@ -34,6 +34,7 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.Setting;
 import org.rouse.rules.SyntaxException;
 import org.rouse.rules.TiedLines;
+import org.rouse.rules.UnvotedLines;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
@@ -271,7 +272,10 @@ public final class Submissions {
             };
             HomeTransaction begun = home.begin(
                     new Work(
-                            new Program(List.of(), lines).acrossSites(acrossSites),
+                            new Program(List.of(), lines)
+                                    .acrossSites(acrossSites)
+                                    .needsVotes(UnvotedLines.changeSeveralBags(lines)
+                                            && !RuleText.isWithoutVotes(submit.getLines())),
                             Map.of(),
                             submit.getUrgency(),
                             deadline,

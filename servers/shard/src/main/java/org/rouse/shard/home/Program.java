@@ -43,6 +43,9 @@ public final class Program {
     /** Whether it binds its lines at other sites too, and sends no parcel. */
     boolean acrossSites;
 
+    /** Whether it is refused an actuator that cannot vote. A rule is checked for that with its site. */
+    boolean needsVotes;
+
     /** What an attempt that ran out of time has left to the next. */
     Stilling leftOver = Stilling.NONE;
 
@@ -80,6 +83,11 @@ public final class Program {
             acrossSites = across;
             Stream.of(fallback, sequel, turned).filter(Objects::nonNull).forEach(course -> course.acrossSites(across));
         }
+        return this;
+    }
+
+    public Program needsVotes(boolean needs) {
+        needsVotes = needs;
         return this;
     }
 

@@ -168,6 +168,7 @@ final class RoundRequests {
                 .setFinding(probed.getFinding())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
+                .setNeedsVotes(transaction.work.program().needsVotes)
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (searching) {

@@ -19,6 +19,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.UnvotedLines;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
@@ -179,6 +180,13 @@ final class Binder {
                 flaw = DeviceLines.flaw(device, seek);
             } else if (bag.equals(Names.CLOCK) && !(line instanceof Line.Seek seek && seek.verb() != Line.Verb.GET)) {
                 flaw = "the clock can only be read";
+            }
+            if (flaw == null
+                    && device != null
+                    && device.hasMqtt()
+                    && !branch.request.getFollowUp()
+                    && DeviceLines.namesAnActuator(device, line)) {
+                flaw = UnvotedLines.objection(line, branch.urgency == Urgency.SAFETY, branch.request.getNeedsVotes());
             }
             if (flaw != null) {
                 return branch.failed(Reason.INVALID, bag, flaw);

@@ -369,9 +369,19 @@ final class Branch {
     private List<Op> ops(UnaryOperator<Effect> stated) {
         List<Op> ops = new ArrayList<>();
         claims.values()
-                .forEach(claim -> claim.effects.forEach(effect -> ops.add(Ops.op(
-                        claim.pins() ? NumberedPart.exact(effect) : stated.apply(effect), claim.number(), urgency))));
+                .forEach(claim -> claim.effects.forEach(effect -> ops.add(marked(
+                        claim,
+                        Ops.op(
+                                claim.pins() ? NumberedPart.exact(effect) : stated.apply(effect),
+                                claim.number(),
+                                urgency)))));
         return ops;
+    }
+
+    private static Op marked(BagClaim claim, Op op) {
+        return claim.device != null && claim.device.hasMqtt()
+                ? op.toBuilder().setNoVote(true).build()
+                : op;
     }
 
     Prepared promise(int clusterVersion) {

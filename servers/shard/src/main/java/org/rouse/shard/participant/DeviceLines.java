@@ -49,6 +49,18 @@ final class DeviceLines {
         return seek.verb() == Line.Verb.GET && !takeable ? "only an event or a slot allows get" : null;
     }
 
+    /** For a line that has no flaw. One that writes is taken to, since its point may be a variable. */
+    static boolean namesAnActuator(DeviceSpec device, Line line) {
+        return !(line instanceof Line.Seek seek)
+                || device.getPoints(Plan.pointIndex(
+                                        device,
+                                        ((Condition.Compare)
+                                                        seek.fields().get(0).condition())
+                                                .operand()))
+                                .getRole()
+                        == PointSpec.Role.ACTUATOR;
+    }
+
     /** Why the tuple cannot be put on any such device, or null. */
     static @Nullable String flaw(DeviceSpec device, Tuple tuple) {
         if (tuple.size() != 2) {

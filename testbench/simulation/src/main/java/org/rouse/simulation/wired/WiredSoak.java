@@ -11,6 +11,7 @@ import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.wired.PlantHistory.Command;
 import org.rouse.simulation.wired.PlantHistory.Trouble;
+import org.rouse.site.SiteFiles;
 
 /** Plays and judges one seed's plant room: its start, a busy time with faults, and then calm until every time bound has passed. */
 public final class WiredSoak {
@@ -47,7 +48,7 @@ public final class WiredSoak {
                 return new Soak.Verdict(seed, findings, plant.commits, plant.aborts, faults);
             } finally {
                 if (out != null) {
-                    write(plant, out);
+                    write(plant.room.files(), plant.story, out);
                 }
             }
         });
@@ -88,14 +89,14 @@ public final class WiredSoak {
         });
     }
 
-    private static void write(PlantRun plant, Path folder) {
+    static void write(SiteFiles site, List<String> story, Path folder) {
         try {
-            for (Map.Entry<String, String> file : plant.room.files().files().entrySet()) {
+            for (Map.Entry<String, String> file : site.files().entrySet()) {
                 Path path = folder.resolve("site").resolve(file.getKey());
                 Files.createDirectories(path.getParent());
                 Files.writeString(path, file.getValue());
             }
-            Files.write(folder.resolve("story.txt"), plant.story);
+            Files.write(folder.resolve("story.txt"), story);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -59,6 +59,9 @@ public final class GatewayCommand implements Callable<Integer> {
     private BacnetOptions bacnet;
 
     @Mixin
+    private DeviceBrokerOptions broker;
+
+    @Mixin
     private ProtocolOption protocol;
 
     @Mixin
@@ -69,7 +72,13 @@ public final class GatewayCommand implements Callable<Integer> {
         ClusterFile file = ClusterFile.read(cluster);
         GatewayShell shell = GatewayShell.start(
                 new GatewayShell.Settings(
-                        credentials, file.addresses(), radios(), protocol.protocol(), data, bacnet.access()),
+                        credentials,
+                        file.addresses(),
+                        radios(),
+                        protocol.protocol(),
+                        data,
+                        bacnet.access(),
+                        broker.settings()),
                 new Threads(UnaryOperator.identity()));
         output.result(Map.of("gateways", shell.names()), () -> "running " + String.join(", ", shell.names()));
         ClusterWatch.follow(cluster, file, newer -> shell.setCoordinators(newer.addresses()));

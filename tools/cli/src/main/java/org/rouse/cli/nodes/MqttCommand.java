@@ -5,13 +5,13 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rouse.broker.BrokerSettings;
+import org.rouse.broker.ClientCertificate;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Urls;
 import org.rouse.mqtt.Bridge;
-import org.rouse.mqtt.BrokerSettings;
-import org.rouse.mqtt.ClientCertificate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,19 +64,16 @@ public final class MqttCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if ((certificate == null) != (key == null)) {
-            throw Exit.badInput("--client-certificate and --client-key go together");
-        }
         BrokerSettings settings = new BrokerSettings(
                 Urls.parse(broker),
                 authority,
                 user,
                 passwordFile,
-                prefix,
-                certificate == null || key == null ? null : new ClientCertificate(certificate, key));
+                ClientCertificate.of(certificate, key, "--client-certificate and --client-key"));
         new Bridge(
                         cluster.client(),
                         settings,
+                        prefix,
                         acceptsTransactions,
                         line -> output.result(Map.of("text", line), () -> line))
                 .run();

@@ -9,6 +9,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.AppliedSite;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
@@ -56,7 +57,19 @@ public final class ApplyCommand implements Callable<Integer> {
                 harm.waivers(),
                 client);
         output.progress("Sending " + Output.count(files.size(), "file") + ", and waiting for every building...");
-        AppliedSite applied = client.apply(files, why, judged, harm.waivers());
+        AppliedSite applied;
+        try {
+            applied = client.apply(files, why, judged, harm.waivers());
+        } catch (RejectedException rejected) {
+            // A coordinator of 0.3.0 takes a row for MQTT as a radio device's, and blames its empty cells.
+            int version = rejected.status() == 400 || rejected.status() == 422
+                    ? client.status().clusterVersion()
+                    : UnvotedOutlook.CLUSTER_VERSION;
+            if (version < UnvotedOutlook.CLUSTER_VERSION) {
+                UnvotedOutlook.of(SiteLoader.load(SiteFiles.of(files))).requirePossibleAt(version);
+            }
+            throw rejected;
+        }
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,

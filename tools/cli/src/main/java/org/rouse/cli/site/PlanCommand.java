@@ -59,7 +59,8 @@ public final class PlanCommand implements Callable<Integer> {
             RadioOutlook radio,
             HeartbeatCost heartbeats,
             List<LoopCost> loops,
-            HoldOutlook holds) {}
+            HoldOutlook holds,
+            UnvotedOutlook noVote) {}
 
     @Override
     public Integer call() throws IOException {
@@ -96,7 +97,8 @@ public final class PlanCommand implements Callable<Integer> {
                 radio.get(),
                 heartbeats.get(),
                 LoopCost.of(site, difference),
-                holds.get());
+                holds.get(),
+                UnvotedOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         plan.radio.requirePossible(difference.rules());
@@ -132,6 +134,7 @@ public final class PlanCommand implements Callable<Integer> {
         if (lines.isEmpty()) {
             lines.add("Nothing differs from version " + plan.base + ".");
             describe(lines, plan.holds);
+            describe(lines, plan.noVote);
             return String.join("\n", lines);
         }
         list(lines, "Renames", "device", plan.upheaval.renamed());
@@ -176,6 +179,7 @@ public final class PlanCommand implements Callable<Integer> {
                 plan.loops.stream().map(LoopCost::sentence).toList());
         lines.addAll(plan.heartbeats.lines());
         describe(lines, plan.holds);
+        describe(lines, plan.noVote);
         lines.add("To apply just this: rouse apply " + folder + reach.typed()
                 + (plan.base == 0 ? "" : " --base " + plan.base));
         return String.join("\n", lines);
@@ -194,6 +198,11 @@ public final class PlanCommand implements Callable<Integer> {
                 "rule",
                 holds.waiting());
         list(lines, "Ends the lower holds on what it puts", "rule", holds.ending());
+    }
+
+    private static void describe(List<String> lines, UnvotedOutlook noVote) {
+        list(lines, "Cannot vote, being reached over MQTT", "device", noVote.devices());
+        list(lines, "Commits with no vote of such a device, on its last report", "rule", noVote.rules());
     }
 
     private static void list(List<String> lines, String verb, String noun, List<String> names) {

@@ -52,6 +52,7 @@ public final class Answers {
         return (op.stage() == null ? "" : "then ")
                 + line(op)
                 + (op.priority() == null ? "" : " at the priority " + op.priority())
+                + (op.noVote() ? ", with no vote" : "")
                 + (op.preempts() ? ", for the safety put" : "")
                 + (op.endsNothing() ? ", which found no such hold and released nothing" : "")
                 + (op.heldBy() == null ? "" : held(op.heldBy()));
@@ -68,6 +69,7 @@ public final class Answers {
         answer.ops().forEach(op -> text.append("\n  ").append(op(op)));
         answer.parts()
                 .forEach(part -> text.append("\n  " + part.device() + " is " + part.state()
+                        + (part.noVote() ? " (over MQTT)" : "")
                         + (answer.ops().stream()
                                         .anyMatch(op ->
                                                 op.heldBy() != null && op.bag().equals(part.device()))

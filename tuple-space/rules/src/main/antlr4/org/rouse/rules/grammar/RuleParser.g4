@@ -14,6 +14,7 @@ statement
     | DEADLINE duration                              # deadlineStatement
     | AT_MOST duration                               # restStatement
     | ACROSS                                         # acrossStatement
+    | UNVOTED                                        # unvotedStatement
     | REACH NAME                                     # reachStatement
     | EVERY                                          # everyStatement
     | WATCH                                          # watchStatement

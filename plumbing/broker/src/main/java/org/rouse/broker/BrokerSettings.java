@@ -1,4 +1,4 @@
-package org.rouse.mqtt;
+package org.rouse.broker;
 
 import java.net.URI;
 import java.nio.file.Path;
@@ -11,14 +11,12 @@ import org.rouse.client.Urls;
  * How to reach a broker. As with the API, there is no way to speak to one beyond loopback without TLS.
  *
  * @param authority a PEM file of the only authorities to trust, or null for the system's
- * @param prefix the first levels of every topic
  */
 public record BrokerSettings(
         URI url,
         @Nullable Path authority,
         @Nullable String user,
         @Nullable Path passwordFile,
-        String prefix,
         @Nullable ClientCertificate certificate) {
     private static final int PLAIN_PORT = 1883;
     private static final int TLS_PORT = 8883;
@@ -32,9 +30,6 @@ public record BrokerSettings(
         if (url.getScheme().equals("mqtt") && !Trust.isLoopback(url.getHost())) {
             throw new IllegalArgumentException(
                     "mqtt:// is only for a broker on this machine; use mqtts://" + url.getHost());
-        }
-        if (!prefix.matches("[\\w.:-][\\w.:/-]{0,99}") || prefix.endsWith("/")) {
-            throw new IllegalArgumentException("a prefix is a topic of at most 100 letters, digits and - _ . : /");
         }
         if (certificate != null && !url.getScheme().equals("mqtts")) {
             throw new IllegalArgumentException("a client certificate needs a broker at mqtts://");

@@ -1,4 +1,4 @@
-package org.rouse.mqtt;
+package org.rouse.broker;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,12 +18,21 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The PEM files with which the bridge proves itself to a broker. */
+/** The PEM files with which a client proves itself to a broker. */
 public record ClientCertificate(Path chain, Path key) {
     private static final Pattern PLAIN_KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
     private static final Pattern CERTIFICATE =
             Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+
+    /** Null if neither file is given. {@code options} names the two for the person. */
+    public static @Nullable ClientCertificate of(@Nullable Path chain, @Nullable Path key, String options) {
+        if ((chain == null) != (key == null)) {
+            throw new IllegalArgumentException(options + " go together");
+        }
+        return chain == null || key == null ? null : new ClientCertificate(chain, key);
+    }
 
     /** No error quotes the key. */
     KeyManagerFactory load() throws IOException {
@@ -48,7 +57,7 @@ public record ClientCertificate(Path chain, Path key) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
             store.setKeyEntry(
-                    "bridge",
+                    "client",
                     KeyFactory.getInstance(certificates[0].getPublicKey().getAlgorithm())
                             .generatePrivate(new PKCS8EncodedKeySpec(
                                     Base64.getMimeDecoder().decode(pem.group(1)))),

@@ -1,0 +1,178 @@
+package org.rouse.mqttdevices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.MqttSpec;
+import org.rouse.tuples.Value;
+
+/**
+ * What a device itself has reported, sifted from all that appears on its state topic.
+ *
+ * <ol>
+ *   <li>A retained message is never a report.
+ *   <li>A message is one if its stamp is above that of the message before it.
+ *   <li>After a gap the message before is unknown, so the stamp must be the present time. A counter will do only for a device that
+ *       takes no commands, since nothing of that is echoed. The stamp counts for the next message either way.
+ *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value is left out of
+ *       reports until one has another, or shows that the bridge keeps no state by lacking the field.
+ * </ol>
+ */
+final class DeviceReports {
+    private static final int LARGEST_REPORT_BYTES = 65_536;
+
+    private final MqttSpec spec;
+    private final List<String> stampSteps;
+    private final List<MappedField> fields;
+    private final Map<Integer, Dated> reported = new HashMap<>();
+    /** The last value of each point in any live message with a stamp. */
+    private final Map<Integer, Value> published = new HashMap<>();
+
+    private final Map<Integer, Value> echoed = new HashMap<>();
+
+    /** Null after a gap. */
+    private @Nullable ReportStamp previous;
+    /** That of the last report, or of the first message if none has followed. */
+    private @Nullable ReportStamp newest;
+
+    private long heardUs;
+    private long count;
+
+    private record Dated(Value value, long atUs) {}
+
+    /** What a message turned out to be. */
+    enum Kind {
+        REPORT,
+        /** The bridge has put a command among the state that it keeps. */
+        KEPT_ECHO,
+        /** It may be a report, which only the next message's stamp could have shown. */
+        FIRST,
+        UNSTAMPED,
+        REPEAT
+    }
+
+    DeviceReports(MqttSpec spec, List<MappedField> fields) {
+        this.spec = spec;
+        this.fields = fields;
+        stampSteps = JsonFields.steps(spec.getStamp());
+    }
+
+    /** {@code neverEchoes} is the bridge's own word. A bad message changes no reading. */
+    Kind take(TopicInbox.Message message, long atUs, long wallUs, boolean neverEchoes) throws BadPayloadException {
+        ReportStamp before = message.followsGap() ? null : previous;
+        // A message that cannot be read may have had a stamp.
+        previous = null;
+        if (message.retained()) {
+            return Kind.REPEAT;
+        }
+        if (message.payload().size() > LARGEST_REPORT_BYTES) {
+            throw new BadPayloadException("it has more than " + LARGEST_REPORT_BYTES + " bytes");
+        }
+        JsonNode root = JsonFields.parse(message.payload());
+        JsonNode stamped = JsonFields.at(root, stampSteps);
+        ReportStamp stamp = spec.getStamp().isEmpty() || stamped.isMissingNode() || stamped.isNull()
+                ? null
+                : ReportStamp.of(stamped, spec.getStamp());
+        previous = stamp == null ? before : stamp;
+        Map<Integer, Value> values = values(root);
+        Kind kind;
+        if (spec.getStamp().isEmpty() || (stamp != null && isNew(stamp, before, wallUs))) {
+            newest = stamp;
+            heardUs = atUs;
+            count++;
+            echoed.entrySet().removeIf(echo -> neverEchoes || !echo.getValue().equals(values.get(echo.getKey())));
+            kind = believe(values);
+        } else if (stamp == null) {
+            kind = Kind.UNSTAMPED;
+        } else if (neverEchoes && count > 0 && stamp.equals(newest)) {
+            // Two transmissions may fall into one tick of a coarse stamp.
+            values.entrySet().removeIf(each -> each.getValue().equals(published.get(each.getKey())));
+            kind = believe(values);
+        } else if (before == null && !stamp.equals(newest)) {
+            newest = newest == null ? stamp : newest;
+            kind = Kind.FIRST;
+        } else {
+            kind = noteEchoes(values);
+        }
+        if (stamp != null) {
+            published.putAll(values);
+        }
+        return kind;
+    }
+
+    /** How many reports there have been. */
+    long count() {
+        return count;
+    }
+
+    boolean isHeard(long nowUs) {
+        return count > 0 && isYoung(heardUs, nowUs);
+    }
+
+    /** Each point has its own age, since a report need not have them all. */
+    Optional<Value> reading(int point, long nowUs) {
+        return Optional.ofNullable(reported.get(point))
+                .filter(dated -> isYoung(dated.atUs, nowUs))
+                .map(Dated::value);
+    }
+
+    /** Only a later report will count for the point. */
+    void forget(int point) {
+        reported.remove(point);
+    }
+
+    private boolean isYoung(long atUs, long nowUs) {
+        return nowUs - atUs <= spec.getMaxAgeMs() * 1_000;
+    }
+
+    private boolean isNew(ReportStamp stamp, @Nullable ReportStamp before, long wallUs) {
+        if (stamp.equals(newest)) {
+            return false;
+        }
+        if (before == null) {
+            return stamp.isTime()
+                    ? stamp.isPresent(wallUs)
+                    : spec.getCommandTopic().isEmpty();
+        }
+        // A counter starts again when its device joins, and a clock is set back only to the present.
+        boolean isOld =
+                stamp.isTime() && newest != null && stamp.number() < newest.number() && !stamp.isPresent(wallUs);
+        return stamp.number() > before.number() && !isOld;
+    }
+
+    private Kind believe(Map<Integer, Value> values) {
+        values.forEach((point, value) -> {
+            if (!echoed.containsKey(point)) {
+                reported.put(point, new Dated(value, heardUs));
+            }
+        });
+        return Kind.REPORT;
+    }
+
+    private Kind noteEchoes(Map<Integer, Value> values) {
+        Kind kind = Kind.REPEAT;
+        if (values.keySet().containsAll(published.keySet())) {
+            for (Map.Entry<Integer, Value> each : values.entrySet()) {
+                if (fields.get(each.getKey()).isActuator() && !each.getValue().equals(published.get(each.getKey()))) {
+                    echoed.put(each.getKey(), each.getValue());
+                    kind = Kind.KEPT_ECHO;
+                }
+            }
+        }
+        return kind;
+    }
+
+    private Map<Integer, Value> values(JsonNode root) throws BadPayloadException {
+        Map<Integer, Value> values = new HashMap<>();
+        for (int point = 0; point < fields.size(); point++) {
+            Optional<Value> value = fields.get(point).read(root);
+            if (value.isPresent()) {
+                values.put(point, value.get());
+            }
+        }
+        return values;
+    }
+}

@@ -1,0 +1,57 @@
+package org.rouse.mqttdevices;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.rouse.platform.Loop;
+
+/** The messages of one topic on their way to the loop. A flood loses its oldest, and so takes a bounded share of the loop and the heap. */
+final class TopicInbox implements BrokerLink.Receiver {
+    static final int MOST_WAITING = 8;
+    static final long TURN_US = 100_000;
+
+    private final Loop loop;
+    private final Consumer<Message> reader;
+    private final ArrayDeque<Message> waiting = new ArrayDeque<>();
+    private long lastConnection = -1;
+    private boolean hasTurn;
+
+    /** If it {@code followsGap}, the message before it may have been missed. */
+    record Message(ByteString payload, boolean retained, boolean followsGap) {}
+
+    TopicInbox(Loop loop, Consumer<Message> reader) {
+        this.loop = loop;
+        this.reader = reader;
+    }
+
+    @Override
+    public synchronized void received(byte[] payload, boolean retained, long connection) {
+        waiting.add(new Message(ByteString.copyFrom(payload), retained, connection != lastConnection));
+        lastConnection = connection;
+        if (waiting.size() > MOST_WAITING) {
+            waiting.remove();
+            Message next = waiting.remove();
+            waiting.addFirst(new Message(next.payload, next.retained, true));
+        }
+        if (!hasTurn) {
+            hasTurn = true;
+            loop.execute(this::turn);
+        }
+    }
+
+    private void turn() {
+        List<Message> messages = take();
+        if (!messages.isEmpty()) {
+            loop.after(TURN_US, this::turn);
+            messages.forEach(reader);
+        }
+    }
+
+    private synchronized List<Message> take() {
+        List<Message> messages = List.copyOf(waiting);
+        waiting.clear();
+        hasTurn = !messages.isEmpty();
+        return messages;
+    }
+}

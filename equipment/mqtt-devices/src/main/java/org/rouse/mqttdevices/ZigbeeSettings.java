@@ -1,0 +1,76 @@
+package org.rouse.mqttdevices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rouse.messages.proto.MqttSpec;
+import org.rouse.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether each device of a Zigbee2MQTT is {@code optimistic}, as that publishes on {@code BASE/bridge/info}. It then puts each command among
+ * the device's state, where a gateway that missed the echo could not tell it from a report.
+ */
+final class ZigbeeSettings {
+    private static final Logger LOG = LoggerFactory.getLogger(ZigbeeSettings.class);
+    private static final String INFO = "bridge/info";
+
+    private final BrokerLink link;
+    private final Loop loop;
+    /** By the base topic with its slash, and then by the device's name there. */
+    private final Map<String, Map<String, Boolean>> optimistic = new HashMap<>();
+
+    ZigbeeSettings(BrokerLink link, Loop loop) {
+        this.link = link;
+        this.loop = loop;
+    }
+
+    /** Other kinds of broker may end a connection over a topic that they do not know, so it looks only where a row has Zigbee2MQTT's forms. */
+    void watch(MqttSpec spec) {
+        if (spec.getStamp().equals("last_seen") || spec.getCommandTopic().equals(spec.getStateTopic() + "/set")) {
+            for (String base : bases(spec.getStateTopic())) {
+                if (optimistic.putIfAbsent(base, Map.of()) == null) {
+                    link.subscribe(base + INFO, new TopicInbox(loop, message -> take(base, message)));
+                }
+            }
+        }
+    }
+
+    /** Empty if no Zigbee2MQTT has spoken of the device. */
+    Optional<Boolean> echoes(String stateTopic) {
+        return bases(stateTopic).stream()
+                .flatMap(base -> Stream.ofNullable(
+                        optimistic.getOrDefault(base, Map.of()).get(stateTopic.substring(base.length()))))
+                .findFirst();
+    }
+
+    private void take(String base, TopicInbox.Message message) {
+        try {
+            JsonNode config = JsonFields.parse(message.payload()).path("config");
+            boolean usual = config.path("device_options").path("optimistic").asBoolean(true);
+            Map<String, Boolean> byName = new HashMap<>();
+            config.path("devices")
+                    .forEach(device -> byName.put(
+                            device.path("friendly_name").asText(),
+                            device.path("optimistic").asBoolean(usual)));
+            if (!byName.isEmpty()) {
+                optimistic.put(base, byName);
+            }
+        } catch (BadPayloadException bad) {
+            LOG.debug("a message on {}{} is ignored, because {}", base, INFO, bad.getMessage());
+        }
+    }
+
+    /** Both a base topic and a device's name may have several levels. */
+    private static List<String> bases(String topic) {
+        return IntStream.range(0, topic.length())
+                .filter(at -> topic.charAt(at) == '/')
+                .mapToObj(at -> topic.substring(0, at + 1))
+                .toList();
+    }
+}
