@@ -112,7 +112,7 @@ final class GroupMember implements Member {
 
     @Override
     public OptionalLong receivedByUs(long index, long term) {
-        return roles.receivedByUs(index, term);
+        return roles.raft().receipts().madeByUs(index, term);
     }
 
     @Override

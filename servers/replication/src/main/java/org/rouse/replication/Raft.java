@@ -49,6 +49,7 @@ final class Raft {
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftLog log;
+    private final Receipts receipts;
     private @Nullable Snapshot snapshot;
     private long firstIndex;
     private @Nullable RaftGroupMembers membersSeen;
@@ -56,6 +57,7 @@ final class Raft {
 
     Raft(Seat seat, GroupStore store, StoredLog stored, LongConsumer committed) {
         group = seat.group();
+receipts = new Receipts(seat::nowUs);
         epoch = stored.standing().getEpoch();
         snapshot = stored.snapshot();
         firstIndex = stored.firstIndex();
@@ -94,6 +96,8 @@ final class Raft {
             takeUpMembers(index, entry(index));
         }
     }
+
+Receipts receipts() {return receipts;}
 
     int epoch() {
         return epoch;
@@ -274,6 +278,7 @@ final class Raft {
         long index = lastIndex() + 1;
         Entry entry = builder.setTerm(term()).build();
         log.appendEntry(new Models.Logged(index, entry));
+receipts.note(last());
         takeUpMembers(index, entry);
     }
 

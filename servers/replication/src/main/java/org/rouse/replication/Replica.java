@@ -31,7 +31,7 @@ public interface Replica {
     }
 
     /**
-     * A time on the loop's clock by which this member, having rejoined, had that entry from the leader that made it. An entry may be
+     * A time on the loop's clock by which that entry had been made, if this member saw that or a later leader has told it. An entry may be
      * applied long after that, and in a later term.
      */
     default OptionalLong receivedByUs(long index, long term) {

@@ -43,10 +43,6 @@ final class Roles {
     private @Nullable Follower follower;
     private boolean serving;
     private boolean closed;
-    private Receipt receipt = new Receipt(Position.getDefaultInstance(), 0);
-
-    /** The newest entry that came from the leader of its own term, and when. */
-    private record Receipt(Position last, long atUs) {}
 
     Roles(
             Seat seat,
@@ -78,16 +74,10 @@ final class Roles {
         raft.resume(commitIndex);
     }
 
-    OptionalLong receivedByUs(long index, long term) {
-        return term == receipt.last.getTerm() && index <= receipt.last.getIndex()
-                ? OptionalLong.of(receipt.atUs)
-                : OptionalLong.empty();
-    }
-
     private void noteReceipt(Append append) {
         if (append.getEntriesCount() > 0 && boot.hasRejoined()) {
             Position last = raft.last();
-            receipt = last.getTerm() == raft.term() ? new Receipt(last, seat.nowUs()) : receipt;
+            if (last.getTerm() == raft.term()) {raft.receipts().note(last);}
         }
     }
 
@@ -144,7 +134,8 @@ final class Roles {
             }
             case APPEND -> {
                 if (current) {
-                    follower(from, term).append(message.getAppend());
+                    raft.receipts().noteAges(message.getAppend());
+follower(from, term).append(message.getAppend());
                     noteReceipt(message.getAppend());
                 } else {
                     outbox.send(from, Envelope.newBuilder().setProgress(Progress.getDefaultInstance()));
