@@ -239,7 +239,9 @@ final class Feed {
             append.addEntries(entry);
             bytes += entry.getSerializedSize();
         }
-if (append.getEntries(0).getTerm() < raft.term()) {append.addAllAges(raft.receipts().ages(append.getEntries(0).getTerm(), raft.term()));}
+        if (append.getEntries(0).getTerm() < raft.term()) {
+            append.addAllAges(raft.receipts().ages(append.getEntries(0).getTerm(), raft.term()));
+        }
         lastSent = Models.position(index, raft.entry(index).getTerm());
         inFlight.add(new Sent(index, bytes));
         inFlightBytes += bytes;

@@ -57,7 +57,7 @@ final class Raft {
 
     Raft(Seat seat, GroupStore store, StoredLog stored, LongConsumer committed) {
         group = seat.group();
-receipts = new Receipts(seat::nowUs);
+        receipts = new Receipts(seat::nowUs);
         epoch = stored.standing().getEpoch();
         snapshot = stored.snapshot();
         firstIndex = stored.firstIndex();
@@ -97,7 +97,9 @@ receipts = new Receipts(seat::nowUs);
         }
     }
 
-Receipts receipts() {return receipts;}
+    Receipts receipts() {
+        return receipts;
+    }
 
     int epoch() {
         return epoch;
@@ -278,7 +280,7 @@ Receipts receipts() {return receipts;}
         long index = lastIndex() + 1;
         Entry entry = builder.setTerm(term()).build();
         log.appendEntry(new Models.Logged(index, entry));
-receipts.note(last());
+        receipts.note(last());
         takeUpMembers(index, entry);
     }
 

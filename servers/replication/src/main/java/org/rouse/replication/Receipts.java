@@ -50,7 +50,9 @@ final class Receipts {
 
     OptionalLong madeByUs(long index, long term) {
         Receipt receipt = byTerm.get(Math.toIntExact(term));
-        return receipt != null && index <= receipt.last.getIndex() ? OptionalLong.of(receipt.atUs) : OptionalLong.empty();
+        return receipt != null && index <= receipt.last.getIndex()
+                ? OptionalLong.of(receipt.atUs)
+                : OptionalLong.empty();
     }
 
     private void note(Position last, long atUs) {

@@ -3,7 +3,6 @@ package org.rouse.replication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
@@ -77,7 +76,9 @@ final class Roles {
     private void noteReceipt(Append append) {
         if (append.getEntriesCount() > 0 && boot.hasRejoined()) {
             Position last = raft.last();
-            if (last.getTerm() == raft.term()) {raft.receipts().note(last);}
+            if (last.getTerm() == raft.term()) {
+                raft.receipts().note(last);
+            }
         }
     }
 
@@ -135,7 +136,7 @@ final class Roles {
             case APPEND -> {
                 if (current) {
                     raft.receipts().noteAges(message.getAppend());
-follower(from, term).append(message.getAppend());
+                    follower(from, term).append(message.getAppend());
                     noteReceipt(message.getAppend());
                 } else {
                     outbox.send(from, Envelope.newBuilder().setProgress(Progress.getDefaultInstance()));

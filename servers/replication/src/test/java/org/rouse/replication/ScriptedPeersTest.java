@@ -72,6 +72,16 @@ class ScriptedPeersTest {
     }
 
     @Test
+    void aLeaderKnowsTheTimeOfItsOwnEntriesAndOfTheLastTerms() {
+        long receivedUs = host.member().receivedByUs(COMMAND_INDEX, TERM).orElseThrow();
+        elect();
+
+        assertThat(host.member().receivedByUs(COMMAND_INDEX, TERM)).hasValue(receivedUs);
+        assertThat(host.member().receivedByUs(COMMAND_INDEX + 1, TERM + 1).orElseThrow())
+                .isGreaterThan(receivedUs + 600 * MS);
+    }
+
+    @Test
     void anOrdinaryLeaderCommitsNothingWithMembersThatHaveNotRejoined() {
         elect();
         acknowledge(SECOND, COMMAND_INDEX + 1, false);

@@ -3,6 +3,7 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.Protos;
@@ -29,6 +30,25 @@ class SkippedVoteTest {
         TestCampus campus = voteOn(sample, "?x", voteComesFirst);
 
         assertThat(firstCommittedReading(campus)).isEqualTo("(\"v\", " + reading + ")");
+    }
+
+    @Test
+    void aFiringDoesNotCommitOnAReadingFromBeforeASkippedBreak() {
+        TestCampus campus = new TestCampus("rule vent\nwhen\n rd a/co2 (\"v\", > 10)\ndo\n put a/fan (\"v\", 1)\nend");
+        TestGateway gateway = campus.gateway("a");
+        campus.pass(200);
+        gateway.mute.add("a/fan");
+        gateway.sample("a/co2", 11);
+        campus.pass(100);
+        Prepare asked =
+                gateway.items.get(gateway.told.lastIndexOf("prepare a/fan")).getPrepare();
+
+        gateway.sampleAfterSkipping("a/co2", 5, 12);
+        gateway.mute.clear();
+        gateway.vote("a/fan", Vote.newBuilder().setNumber(asked.getNumber()).setAsk(asked.getAsk()));
+        campus.pass(2_000);
+
+        assertThat(firstCommittedReading(campus)).isEqualTo("(\"v\", 12)");
     }
 
     private static TestCampus voteOn(int sample, String command, boolean voteComesFirst) {

@@ -2,6 +2,7 @@ package org.rouse.shard.participant;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
@@ -14,6 +15,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 
@@ -121,8 +123,8 @@ final class Ballots {
         claims.parts(device).forEach(part -> part.skipped(first, last));
     }
 
-    /** A sample has been logged. {@code reading} is its tuple, if it has one. */
-    void sampled(DeviceSpec device, @Nullable Entry reading) {
+    /** A sample has been logged. {@code reading} is its tuple, if it has one, and {@code skipped} are the extremes of its summary. */
+    void sampled(DeviceSpec device, @Nullable Entry reading, List<Entry> skipped) {
         if (reading != null) {
             listener.read(device.getName(), reading);
         }
@@ -131,7 +133,7 @@ final class Ballots {
             return;
         }
         if (reading != null) {
-            read(device.getName(), reading);
+            read(device.getName(), reading, skipped);
         }
         for (NumberedPart part : List.copyOf(claims.parts(device.getName()))) {
             if (part.earlyVote != null) {
@@ -307,11 +309,13 @@ final class Ballots {
         tenure.agenda().soon(() -> makeWay(part.device.getName()));
     }
 
-    /** Parts close first, so that no reader moves to one that the reading breaks. */
-    private void read(String device, Entry reading) {
+    /** Parts close first, so that no reader moves to one that the reading breaks. A skipped one breaks them just the same. */
+    private void read(String device, Entry reading, List<Entry> skipped) {
         boolean replaces = tenure.plan().role(device, reading.tuple()) == PointSpec.Role.SENSOR;
+        Predicate<List<Effect>> isBroken = effects -> isBrokenBy(effects, reading, replaces)
+                || Lists.any(skipped, extreme -> isBrokenBy(effects, extreme, replaces));
         List<NumberedPart> broken = claims.parts(device).stream()
-                .filter(part -> isBrokenBy(part.effects, reading, replaces))
+                .filter(part -> isBroken.test(part.effects))
                 .toList();
         broken.forEach(sharing::close);
         for (NumberedPart part : List.copyOf(claims.parts(device))) {
@@ -333,7 +337,7 @@ final class Ballots {
             } else if (replaces && (moves || !claim.hasVoted())) {
                 claim.laterReadings.add(reading);
             }
-            if (isBrokenBy(claim.effects, reading, replaces) || claim.laterReadings.size() > MOST_LATER_READINGS) {
+            if (isBroken.test(claim.effects) || claim.laterReadings.size() > MOST_LATER_READINGS) {
                 withdraw(claim, "its reading changed before the decision");
             } else if (changesAPin && !mayRepin(claim) && !(claim.part != null && claim.part.drifted && !moves)) {
                 listener.stop(claim.branch, claim.branch.stop(Progress.Status.LOST, Reason.NOK, claim.bag, WITHDREW));

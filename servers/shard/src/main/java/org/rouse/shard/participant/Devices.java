@@ -40,6 +40,7 @@ import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.SkippedReadings;
 import org.rouse.shard.state.Snapshots;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -446,10 +447,13 @@ public final class Devices implements Cells.Listener {
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
         IndexedBag bag = requireNonNull(tenure.state().shelves().bag(name));
+        List<Entry> skipped = List.of();
         if (sample.hasSkipped()) {
             ballots.skipped(name, firstNumberOf(sample), sample.getNumber() - 1);
+            SkippedReadings summary = tenure.state().device(name).skipped();
+            skipped = summary == null ? skipped : summary.leastAndGreatest();
         }
-        ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())));
+        ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())), skipped);
         if (sample.getKind() != Sample.Kind.READING) {
             tenure.wakeups().signal(name);
         }
