@@ -4,6 +4,7 @@ import os
 import signal
 import time
 import unittest
+from pathlib import Path
 
 from by_hand import ClusterCase, kill, type_in
 from campus import ROUSE, until
@@ -159,6 +160,8 @@ class UpgradeTest(ClusterCase):
         self.rouse("put", "b1/admitted", "(7)")
 
         self.launcher = ROUSE
+        bacnet = Path(__file__).resolve().parents[2] / "examples/bacnet-fan/site"
+        self.assertIn("finish the upgrade first", self.run_rouse("apply", str(bacnet)).stderr)
         self.write_site({"rules/door.rules": "bag b1/other"})
         refused = self.run_rouse("apply", "site")
         self.assertEqual(refused.returncode, 2)

@@ -1,6 +1,9 @@
 package org.rouse.messages;
 
 import com.google.protobuf.Message;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rouse.messages.proto.BacnetObjectSpec;
 import org.rouse.messages.proto.BacnetSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.MqttFieldSpec;
@@ -24,6 +27,17 @@ public final class Wiring {
     public static boolean relinquishes(DeviceSpec device, String point) {
         return device.getBacnet().getObjectsList().stream()
                 .anyMatch(object -> object.getCommandable() && object.getPoint().equals(point));
+    }
+
+    /** One object of one BACnet controller. */
+    public record ControllerObject(int controller, int type, int instance) {}
+
+    /** Those in which the device has slots. No two devices of a site share one. */
+    public static Set<ControllerObject> commandedObjects(BacnetSpec spec) {
+        return spec.getObjectsList().stream()
+                .filter(BacnetObjectSpec::getCommandable)
+                .map(object -> new ControllerObject(spec.getDevice(), object.getType(), object.getInstance()))
+                .collect(Collectors.toSet());
     }
 
     /** Which objects of which controller the points are. An edit of anything else needs no new join. */

@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -260,6 +261,25 @@ class BacnetPlantTest {
     }
 
     @Test
+    void aDeviceThatIsRenamedWithoutAHardwareIdKeepsItsSlotsAndItsHold() {
+        Ahu ahu = new Ahu();
+        ahu.commit("put b/ahu (\"speed\", 40)");
+        ahu.commit("hold b/ahu (\"speed\", 80)");
+
+        for (String name : List.of("b/fan", "b/ahu", "b/supply")) {
+            Map<String, String> files = new HashMap<>(ahu.files.files());
+            files.replaceAll((file, text) -> text.replace("b/ahu", name));
+            ahu.site.await(ahu.site.campus().apply(SiteFiles.of(files)));
+            ahu.pass(20);
+
+            assertThat(ahu.alarms()).doesNotContain("override");
+            assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(13, 40.0, 11, 80.0));
+        }
+        ahu.commit("release b/supply (\"speed\")");
+        assertThat(ahu.controller.slots("speed")).isEqualTo(Map.of(13, 40.0));
+    }
+
+    @Test
     void aMinimumOnTimeIsNoOverrideButRefusesTheOtherValue() {
         Ahu ahu = new Ahu();
         ahu.commit("put b/ahu (\"run\", true)");
@@ -374,6 +394,7 @@ class BacnetPlantTest {
         final VirtualClock clock = new VirtualClock(0);
         final SimulatedController controller;
         final WiredCampus site;
+        final SiteFiles files;
         Runnable atTheDecision = () -> {};
         private int keys;
         private int changes;
@@ -390,7 +411,7 @@ class BacnetPlantTest {
 
         Ahu(Habits habits, String hostAndSlots) {
             controller = build(1_000, habits);
-            SiteFiles files = SiteFiles.of(Map.of(
+            files = SiteFiles.of(Map.of(
                     "gateways.csv",
                     "gateway\nb/gw\n",
                     "devices.csv",

@@ -13,14 +13,18 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.messages.Units;
+import org.rouse.messages.Wiring;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Names;
+import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.wire.HardwareId;
 
 /**
@@ -38,6 +42,7 @@ final class AddressBook {
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
+    private final Map<Set<Wiring.ControllerObject>, DeviceSpec> leftOutputs = new HashMap<>();
     private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
     private final Set<Long> departed = new HashSet<>();
@@ -164,7 +169,30 @@ final class AddressBook {
     /** The same hardware in the last version, under whatever name. */
     @Nullable
     DeviceSpec earlier(DeviceSpecOrBuilder device) {
-        return knownHardware.get(Units.hardwareId(device));
+        DeviceSpec same = knownHardware.get(Units.hardwareId(device));
+        return same != null || !device.hasBacnet() || known.containsKey(device.getName())
+                ? same
+                : leftOutputs.get(Wiring.commandedObjects(device.getBacnet()));
+    }
+
+    /** BACnet equipment is known by its outputs, so a new name for those of a device that leaves the site is a rename. */
+    void offerOutputsOfLeavers(Site site) {
+        known.values().stream()
+                .filter(spec -> spec.hasBacnet() && site.device(spec.getName()) == null)
+                .forEach(spec -> leftOutputs.put(Wiring.commandedObjects(spec.getBacnet()), spec));
+        leftOutputs.remove(Set.of());
+        if (!leftOutputs.isEmpty()) {
+            Set<Long> claimed = site.devices().stream().map(this::idOf).collect(Collectors.toSet());
+            leftOutputs.values().removeIf(spec -> claimed.contains(Units.hardwareId(spec)));
+        }
+    }
+
+    private long idOf(SiteDevice device) {
+        Long listed = device.hardwareId();
+        return listed != null
+                ? listed
+                : HardwareId.of(
+                        device.name(), replacementsSoFar(DeviceSpec.newBuilder().setName(device.name())) + 1);
     }
 
     /** Once every device of a site has been fitted, keeps the addresses of the others for their return. */

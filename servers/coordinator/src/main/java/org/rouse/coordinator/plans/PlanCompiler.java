@@ -129,6 +129,7 @@ public final class PlanCompiler {
         Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
+        book.offerOutputsOfLeavers(site);
         for (SiteDevice device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())

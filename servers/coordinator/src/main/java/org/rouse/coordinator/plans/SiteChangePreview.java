@@ -41,8 +41,12 @@ public final class SiteChangePreview {
         devices(refits, PlanChange::before).forEach(device -> earlier.put(Units.hardwareId(device), device));
         changes.forEach(change -> renames.putAll(change.succession().renames()));
         earlier.values().forEach(device -> names.add(device.getName()));
+        Map<String, DeviceSpec> byNewName = new HashMap<>();
+        earlier.values().stream()
+                .filter(device -> renames.containsKey(device.getName()))
+                .forEach(device -> byNewName.put(renames.get(device.getName()), device));
         for (DeviceSpec device : devices(refits, PlanChange::after)) {
-            DeviceSpec was = earlier.get(Units.hardwareId(device));
+            DeviceSpec was = earlier.getOrDefault(Units.hardwareId(device), byNewName.get(device.getName()));
             if (was != null) {
                 compare(was, device);
             }

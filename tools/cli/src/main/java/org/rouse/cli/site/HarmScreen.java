@@ -12,7 +12,9 @@ import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.plans.Disarming;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.site.ModbusLink;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
@@ -26,13 +28,17 @@ final class HarmScreen {
     /** Gives the base to apply the site on: the version that it was judged against, unless the author has named one. */
     static long pass(Supplier<Site> edited, long base, Waivers waivers, RouseClient client) throws IOException {
         Status status = client.status();
-        if (status.clusterVersion() >= CATALOG_REFUSES || status.siteVersion() == 0) {
+        if (status.clusterVersion() >= CATALOG_REFUSES) {
+            return base;
+        }
+        Site site = edited.get();
+        refuseWhatNeedsTheUpgrade(site, status);
+        if (status.siteVersion() == 0) {
             return base;
         }
         long judged = base == 0 ? status.siteVersion() : base;
         Site inForce = SiteLoader.loadStored(SiteFiles.of(client.source(judged)));
-        List<PlanChange> changes =
-                Upheaval.preview(inForce, edited.get(), client).changes();
+        List<PlanChange> changes = Upheaval.preview(inForce, site, client).changes();
         Consent consent = new Consent(waivers.abandonsHolds(), waivers.disarm(), waivers.dropTuples());
         List<String> harms = Stream.concat(
                         Upheaval.disarmed(new Disarming(changes, consent), client).stream(),
@@ -42,5 +48,17 @@ final class HarmScreen {
             throw Exit.badInput(String.join("\n", harms));
         }
         return judged;
+    }
+
+    /** Release 0.3.0 takes a controller for a radio device, and would ask for its wake period. */
+    private static void refuseWhatNeedsTheUpgrade(Site site, Status status) {
+        boolean mayBeMisread = status.coordinators().stream()
+                .anyMatch(node -> node.release() != null && node.release().startsWith("0.3."));
+        for (SiteDevice device : site.devices()) {
+            if (mayBeMisread && device.wiring() != null && !(device.wiring() instanceof ModbusLink)) {
+                throw Exit.badInput(device.name()
+                        + " is reached by a protocol that not every coordinator knows yet; finish the upgrade first");
+            }
+        }
     }
 }
