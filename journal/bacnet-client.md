@@ -46,7 +46,7 @@ They are in `docs/guide/bacnet.md`. The start is bound by the 360 samples a seco
 ## Figures
 
 `benchmarks/bacnet` runs three coordinators, one gateway and 200 controllers of 45 sensors and 5 outputs, as real processes. The sensors change 200 times a second.
-It times a change from its notification until the API shows it. These runs had a share of 8 cores, on a 32-core machine with a load average of 150 to 185. None has been made on idle cores.
+It times a change from its notification until the API shows it. These runs had a share of 8 cores, on a 32-core machine with a load average of 150 to 185.
 
 | run | changes timed | p50 | p99 | worst | all 10,000 points stored after |
 |---|---|---|---|---|---|
@@ -55,6 +55,16 @@ It times a change from its notification until the API shows it. These runs had a
 | `--seconds 40 --hostile`: one controller stops serving, and one floods | 678 | 31 ms | 121 ms | 164 ms | 48 s |
 
 Every sensor of the sound controllers was right in the store at the end. The gateway used a third of a core and 670 MB.
+
+Three later runs of `--seconds 30` had 3 cores to themselves, for all the processes and the controllers. The rest of the machine, and its disk, were busy.
+
+| changes timed | p50 | p99 | worst | all 10,000 points stored after |
+|---|---|---|---|---|
+| 793 | 15.7 ms | 42.6 ms | 86.9 ms | 34 s |
+| 811 | 14.6 ms | 47.8 ms | 106.7 ms | 35 s |
+| 843 | 13.7 ms | 36.0 ms | 45.0 ms | 35 s |
+
+No point was wrong at the end. The aim of 100 ms holds at p99 in each run, and the worst change of one run missed it.
 
 ## Against other stacks
 

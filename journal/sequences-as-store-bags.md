@@ -15,6 +15,16 @@ rule took and put back, and one dead thermostat froze an average for good. The s
 
 The pairs are not alike in every part. The trial of G36 had request timers and hysteresis, and the lab's had sash control and an alarm. The examples survive a dead sensor, take any number of hoods or pumps, and have values for each box.
 
+Like with like, with those parts cut from the trials and lead-lag's alarms too, three of the five pairs come to a third in lines, and one in words. Comments and blank lines are left out, and a word is what stands between spaces.
+
+| example | lines, trial and now | words, trial and now |
+|---|---|---|
+| `g36-vav` and `trim-and-respond` | 97 and 36 (37%) | 508 and 262 (52%) |
+| `lab-tracking` | 9 and 6 (67%) | 37 and 40 (108%) |
+| `theatre-setback` | 57 and 13 (23%) | 178 and 59 (33%) |
+| `lead-lag-by-hours` | 82 and 24 (29%) | 236 and 119 (50%) |
+| `staggered-restart` | 34 and 10 (29%) | 120 and 59 (49%) |
+
 ## The choice
 
 All new state is tuples in store bags, and only transactions change it. Failover, snapshots, backup, restore, feeds to other buildings, locking and the audit then needed no code.
@@ -40,6 +50,7 @@ Microseconds of processor time for `AggregateTally` to take one random reading a
 
 `rouse test` still plays every step that changes something. On the same machine it took 8.7 s of processor time for the week of `lead-lag-by-hours`, 4.4 s for `g36-vav`,
 and 2.4 s for `airlock`, which has no loop.
+On 3 cores of its own, one week of a running pump took 7.1 s, of which starting up took 1.5 s. In 240 samples of the stack, 31% were in the leader's periodic duties and 17% in the loops' turns. Removing either would not bring it under a second.
 
 ## What went wrong
 
