@@ -33,6 +33,7 @@ final class AlarmTable {
     private static final Table TABLE = new Table(FILE, List.of("alarm"), OPTIONAL);
     private static final int MOST_ROWS = 100_000;
     private static final int MOST_LIMITS = 500_000;
+    private static final int MOST_ROUTES_COMPARED = 500;
 
     private final Map<String, AlarmLimit> limits = new LinkedHashMap<>();
     private final List<AlarmPolicy> ofLimits = new ArrayList<>();
@@ -40,8 +41,9 @@ final class AlarmTable {
     private final Inventory inventory;
     private final Set<String> ruleNames = new HashSet<>();
     private final Set<String> limitNames = new HashSet<>();
+    private final Map<String, Long> firstLineByRoute = new LinkedHashMap<>();
 
-    AlarmTable(SiteFiles files, Inventory inventory, List<Rule> rules, SiteFindings findings) {
+    AlarmTable(SiteFiles files, Inventory inventory, List<Rule> rules, SiteFindings findings, SiteFindings warnings) {
         this.inventory = inventory;
         String text = files.files().get(FILE);
         if (text == null) {
@@ -61,6 +63,27 @@ final class AlarmTable {
                         line,
                         Names.quoted(policy.alarm()) + " is no rule and no kind of alarm, and has no point and limit"
                                 + Names.suggestion(policy.alarm(), known));
+            }
+        });
+        warnOfMistypedRoutes(warnings);
+    }
+
+    /** Any word makes a route, so a slip sends alarms where nobody listens. Routes such as ward-1 and ward-2 are meant to differ. */
+    private void warnOfMistypedRoutes(SiteFindings warnings) {
+        Map<String, String> routeByStem = new LinkedHashMap<>();
+        firstLineByRoute.forEach((route, line) -> {
+            String stem = route.replaceAll("[-_]?\\d+|[-_].$", "");
+            if (stem.length() > 4
+                    && routeByStem.size() < MOST_ROUTES_COMPARED
+                    && routeByStem.putIfAbsent(stem, route) == null) {
+                routeByStem.entrySet().stream()
+                        .filter(other -> Names.isOneEditFrom(stem, other.getKey()))
+                        .findFirst()
+                        .ifPresent(other -> warnings.add(
+                                FILE,
+                                line,
+                                "the routes " + Names.quoted(route) + " and " + Names.quoted(other.getValue())
+                                        + " differ by one letter; if one is mistyped, its alarms reach nobody"));
             }
         });
     }
@@ -162,7 +185,7 @@ final class AlarmTable {
                 AlarmText.of(Tuple.of(Value.of(row.text("text")))));
     }
 
-    private static AlarmPolicy policy(Row row, String alarm, String place) {
+    private AlarmPolicy policy(Row row, String alarm, String place) {
         if (row.number() > MOST_ROWS) {
             throw new BadCell("this table has at most " + MOST_ROWS + " rows; one row can name many devices with a *");
         }
@@ -179,8 +202,10 @@ final class AlarmTable {
         return new AlarmPolicy(alarm, place, severity, route(row, "route"), after, route(row, "escalate_to"));
     }
 
-    private static String route(Row row, String column) {
-        return row.has(column) ? word(row, column).toLowerCase(Locale.ROOT) : "";
+    private String route(Row row, String column) {
+        String route = row.has(column) ? word(row, column).toLowerCase(Locale.ROOT) : "";
+        firstLineByRoute.putIfAbsent(route, row.line());
+        return route;
     }
 
     private static String word(Row row, String column) {

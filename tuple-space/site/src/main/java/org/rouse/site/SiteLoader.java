@@ -71,7 +71,7 @@ public final class SiteLoader {
                 mistakes,
                 warnings);
         buildings.checkAgainst(inventory.devices(), book.bags());
-        AlarmTable alarms = new AlarmTable(files, inventory, book.rules(), mistakes);
+        AlarmTable alarms = new AlarmTable(files, inventory, book.rules(), mistakes, warnings);
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }

@@ -47,6 +47,22 @@ class AlarmTableTest {
                 .contains(complaint);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "pharmacy, pharamcy, 1",
+        "on-call, oncall, 1",
+        "ward-9, ward-10, 0",
+        "nurses-a, nurses-b, 0",
+        "nicu, picu, 0"
+    })
+    void aRouteThatLooksLikeASlipForAnotherGetsAWarning(String one, String other, int warnings) {
+        Site site = load(SiteFiles.ALARMS, "alarm,route\nsilent," + one + "\noverdue," + other);
+
+        assertThat(site.warnings())
+                .filteredOn(warning -> warning.toString().contains("differ by one letter"))
+                .hasSize(warnings);
+    }
+
     @Test
     void retentionIsInWholeDaysOrYears() {
         assertThat(load(SiteFiles.SETTINGS, "keep_audit: 6 years\nKeep-Trends: 400d\n")

@@ -59,6 +59,11 @@ public record SiteTimes(ZoneId zone, Instant now) {
 
     private Instant parse(String typed, int daysOn) {
         String when = typed.strip();
+        if (when.matches("\\d{1,2}y")) {
+            return now.atZone(zone)
+                    .minusYears(Long.parseLong(when.replace("y", "")))
+                    .toInstant();
+        }
         if (isALength(when)) {
             return now.minus(WrittenDurations.ofOption(when));
         }
