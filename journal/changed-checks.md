@@ -239,3 +239,14 @@ demo checks or the planted bugs. No test was deleted or switched off. It ran the
 | The runner's heaps and collectors | No check. They do change what `rouse run` measures, so compare releases each with its own. |
 | `no-match-forgotten` doubts a gap in the samples at a join, as at a wipe (2f0e40e8) | Sound: the device loses its unlogged samples either way. It takes a wipe or a `mismatch` too. |
 | Planted bugs that moved when `Participant` was split, `OperatedCampus`, `RemoteRadiosTest` | The same patterns and assertions. The last change read was b5550fac. |
+
+## Seven files changed between 0.3.0 and f5ccb033
+
+| change | verdict |
+|---|---|
+| `ScriptedPeersTest`: 11 to 14 batches in place of 5 to 8 | It had come to test a member that takes its leader for dead, and nothing tested a live one. The old bounds are back for that case, and pass. |
+| `LinkTest`: noise counts as forged or misread | Looser, since all of it could have been misread. It is 2,010 frames of 200,000, and now bounded. Each frame must also be refused. |
+| `TestLog` drops the decisions that a replaying follower tells again | Looser, since a wrong one went unseen. They must now equal those that were told before. |
+| `test_audit` looks an alarm's id up | As strict. Its other test had the same fixed id, and now looks it up too. |
+| `ReactorTest`: gathering goes by messages | As strict. The two assertions moved to a test of their own. |
+| `TestCluster`, `test_docs` | New abilities, more pages, and the same assertions. |

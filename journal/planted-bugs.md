@@ -178,3 +178,16 @@ Every survivor now has a directed test. None of those tests found a fault in the
 | `shard/lapsed-offer-counts` | `OfferTest` | caught |
 | `shard/offer-age-ignored` | `OfferTest` | caught |
 | `shard/offer-takes-for-a-reader` | `OfferTest` | caught |
+
+## The six that survived until 0.4.0
+
+Each had been caught once. Later work then put a second defence in front of its rule, or moved the rule, and its test went on passing.
+
+| bug | why its test passed | what catches it now |
+|---|---|---|
+| `commits/follow-up-is-rationed` | Failures now open a breaker, and no longer use the ration. | The device answers `budget`. |
+| `commits/any-swap-excuses` | The room's truth finds the same repeat. | A firing that owns up to a doubt, about which the room is not asked. |
+| `edits/test-below-hides-a-fault` | The random lines did not meet the case. | A division above an `if` and a command, written out. |
+| `gateway/clocks-seconds-apart` | A stamp that is not proven to be this gateway's is distrusted anyway. | The clocks in the two gateways' briefings are compared. |
+| `gateway/asked-instead-of-welcomed` | The join is no longer starved, only later: by up to 1.3 s in 80 tries. | The first frame after the join must have the challenge. |
+| `shard/lagging-copy-ends-cascade` | The condition could never be false in `QueueTrigger`, since a queue is at its rule's home. It is deleted there. | The bug is planted in `MatchTrigger`, and the test loses a feed. |

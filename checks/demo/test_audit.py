@@ -18,6 +18,11 @@ ZONE = ZoneInfo("America/New_York")
 WHY = '=1+1 Größe, "100%" + more\nsecond line'
 
 
+def alarm_id(test, word):
+    """The id of the alarm whose line has this word. It is not always the first, since a slow start raises others."""
+    return next(found[0] for line in test.run_rouse("alarms").stdout.splitlines() if word in line and (found := re.search(r"h:\d+", line)))
+
+
 class AuditTest(test_edits.SmallSite):
     def write_site(self):
         super().write_site(rules={"smoke": 'when; rd h/smoke ("alarm", true); do; put h/vav ("damper", 0); alarm "smoke"'})
@@ -31,7 +36,7 @@ class AuditTest(test_edits.SmallSite):
         hold = self.rouse("txn", "--wait", "--priority", "manual", "--why", WHY, 'hold h/fan ("speed", 37.5) for 37m')
         type_in(self.devices, "h/smoke alarm true")
         until("the alarm", lambda: ("raised", "smoke") in self.alarms())
-        self.rouse("alarms", "--acknowledge", "h:1", "--why", "toast")
+        self.rouse("alarms", "--acknowledge", alarm_id(self, "raised"), "--why", "toast")
         self.rouse("txn", "--key", "by-hand", 'rd h/frost ("alarm", false)')
         self.rouse("token", "create", "surveyor", "--why", "the inspection")
 
@@ -83,11 +88,7 @@ class LimitAlarmTest(test_edits.SmallSite):
         (self.folder / "headers").write_text("Authorization: Bearer sesame\r\n")
         self.start("webhook", self.launcher, "alarms", "--route", "on-call", "--webhook", f"http://127.0.0.1:{pager.server_port}/", "--webhook-headers", "headers")
 
-        @functools.cache
-        def alarm():
-            """A slow start raises others first."""
-            return next(re.search(r"h:\d+", line)[0] for line in self.run_rouse("alarms").stdout.splitlines() if "smoky" in line)
-
+        alarm = functools.cache(lambda: alarm_id(self, "smoky"))
         steps = [("opened", lambda: type_in(self.devices, "h/smoke alarm true")),
                  ("shelved", lambda: self.rouse("alarms", "--shelve", alarm(), "--for", "8h", "--why", "a drill")),
                  ("opened", lambda: self.rouse("alarms", "--unshelve", alarm())),
