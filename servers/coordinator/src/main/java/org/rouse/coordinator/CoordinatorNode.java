@@ -115,7 +115,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public boolean isCutOff() {
-        return hosting.isCutOff();
+        return hosting.doubts().isCutOff();
     }
 
     @Override
@@ -130,7 +130,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public boolean mayLackBuildings() {
-        return hosting.mayLackBuildings();
+        return hosting.doubts().mayLackBuildings();
     }
 
     @Override
@@ -200,7 +200,7 @@ public final class CoordinatorNode implements Coordinator {
         ShardReply.Builder refusal = ShardReply.newBuilder();
         if (hosting.directory().getVersion() == 0) {
             refusal.setUnavailable(STARTING);
-        } else if (!hosting.mayDeny() || mayLackBuildings() || buildings().contains(building)) {
+        } else if (!hosting.doubts().mayDeny() || mayLackBuildings() || buildings().contains(building)) {
             refusal.setUnavailable("this node knows no building " + Names.quoted(building)
                     + ", but may lack the latest site; ask again, or ask another");
         } else {
@@ -292,7 +292,7 @@ public final class CoordinatorNode implements Coordinator {
         if (!apart.isEmpty()) {
             throw new UnavailableException(apart);
         }
-        if (hosting.isStuckBehind()) {
+        if (hosting.doubts().isStuckBehind()) {
             throw new UnavailableException("this node's disk hangs, so it lacks the latest changes; ask another");
         }
         String hash = TokenGrant.hash(secret);
@@ -305,7 +305,7 @@ public final class CoordinatorNode implements Coordinator {
                 throw new UnavailableException(
                         "this site knows no such token, and cannot ask the data centres; use one from before its line went down");
             }
-            if (!hosting.mayDeny() || hosting.mayBeBehind()) {
+            if (!hosting.doubts().mayDeny() || hosting.doubts().mayBeBehind()) {
                 throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
             }
             // It may have caught up only just now.

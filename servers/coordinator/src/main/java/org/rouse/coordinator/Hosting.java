@@ -12,11 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.audit.AuditFormat;
 import org.rouse.coordinator.catalog.Catalog;
 import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
@@ -25,9 +22,6 @@ import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.KeptSites;
 import org.rouse.coordinator.catalog.Revoked;
 import org.rouse.coordinator.catalog.Tokens;
-import org.rouse.coordinator.history.DecisionHistory;
-import org.rouse.coordinator.history.OtherHistories;
-import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.GatewayDesk;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
@@ -42,27 +36,16 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.coordinator.volumes.VolumeHost;
-import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.Release;
-import org.rouse.messages.proto.Alarm;
-import org.rouse.messages.proto.AuditRecord;
-import org.rouse.messages.proto.BuildingPlan;
-import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Revocations;
-import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
-import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.disk.Disk;
 import org.rouse.rules.SiteMap;
-import org.rouse.shard.ReplicaContents;
-import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
-import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
 import org.rouse.site.Place;
 import org.slf4j.Logger;
@@ -72,14 +55,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog;
  * what it knows may be read from any thread.
  */
-final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
+final class Hosting implements NodeHeartbeats.Node, CatalogHost {
     private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
-    private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
-    /** So much of a building's history is kept whatever its age. */
-    private static final int HISTORY_MIB = 256;
-
-    private static final int LEADER_WEIGHT = 1000;
 
     private final NodeResources resources;
     private final NodeListener listener;
@@ -89,22 +67,20 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final GuardedTransport transport;
     private final NodeHeartbeats peers;
     private final Heap heap;
-    private final int keyPageBytes;
-    private final long startedUs;
     private final Group.Node shared;
     private final GatewayDesk desk;
     private final WatchedDisk disk;
     private final DirectoryFile file;
     private final DiskMark mark;
     private final NodeAlarms alarms;
+    private final DirectoryDoubts doubts;
     private final ListedPlaces places;
     private final DiskAlarms disks;
     private final SiteReach reach;
-    private final VolumeHost volumes;
+    private final GroupFactory factory;
     private final SiteRevocations siteRevocations = new SiteRevocations(this);
     private final SplittableRandom random;
     private final Set<String> onDisk;
-    private final long[] loadByLoop;
     private final Map<String, Group> groupsByName = new ConcurrentHashMap<>();
     private volatile List<Group> groups = List.of();
     private volatile Directory directory = Directory.getDefaultInstance();
@@ -121,12 +97,9 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
-        keyPageBytes = settings.sizes().sharedFileBytes();
         heap = Heap.of(resources.heapBytes());
         loop = resources.loops().get(0);
-        startedUs = loop.nowUs();
         disk = new WatchedDisk(resources.disk(), loop::nowUs);
-        loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
         peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
@@ -146,9 +119,12 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
-        volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
+        VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
+        ShardHost shardHost = new NodeShardHost(this, resources, listener, heap, settings.sizes().sharedFileBytes());
+        factory = new GroupFactory(this, shardHost, resources, founding, shared, disk, volumes, random);
         file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
         mark = new DiskMark(disk, loop, listener::fatal);
+        doubts = new DirectoryDoubts(this, disk);
         alarms = new NodeAlarms(this, transport::certificateExpiries);
         disks = new DiskAlarms(this, disk, resources.background());
     }
@@ -197,8 +173,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return alarms;
     }
 
-    @Override
-    public SiteMap siteMap() {
+    SiteMap siteMap() {
         return siteMap;
     }
 
@@ -264,60 +239,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return token(hash) == null ? null : Tokens.warrant(hash, tokensVersion);
     }
 
-    /** Whether the directory is older than another node's, or this node has not had the time to find out. */
-    boolean mayBeBehind() {
-        Directory own = directory;
-        List<Heartbeat> others = own.getCoordinatorsList().stream()
-                .map(Seat::getNode)
-                .filter(node -> !node.equals(self()))
-                .map(peers::heartbeat)
-                .filter(Objects::nonNull)
-                .toList();
-        boolean unheard = others.isEmpty() && own.getCoordinatorsCount() > 1;
-        return own.getVersion() == 0
-                || (unheard && loop.nowUs() - startedUs < FINDING_OTHERS_US)
-                || others.stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
-    }
-
-    /** Whether this node hears neither a majority of the coordinators nor any shard's leader, as when it has been removed. */
-    boolean isCutOff() {
-        return isStuckBehind() || isOutOfTouch();
-    }
-
-    /** Whether its disk keeps it from using a newer directory, for which nobody waits any more. */
-    boolean isStuckBehind() {
-        return disk.hangs() && mayBeBehind();
-    }
-
-    /** Whether a newer directory could exist without this node hearing of it. */
-    private boolean mayHaveMissedNews() {
-        return isOutOfTouch() || isAlone() || (peers.isWaking() && directory.getCoordinatorsCount() > 1);
-    }
-
-    boolean mayLackBuildings() {
-        return mayHaveMissedNews() || peers.knowsOfOtherBuildings(directory);
-    }
-
-    /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
-    boolean mayDeny() {
-        return !mayHaveMissedNews() && hearsAMajorityOr(lead -> lead.getGroup().equals(Directories.CATALOG));
-    }
-
-    private boolean isOutOfTouch() {
-        return !hearsAMajorityOr(lead -> true);
-    }
-
-    private boolean hearsAMajorityOr(Predicate<Lead> leader) {
-        List<Seat> seats = directory.getCoordinatorsList();
-        List<Heartbeat> heard = seats.stream()
-                .map(Seat::getNode)
-                .filter(node -> !node.equals(self()))
-                .map(peers::heartbeat)
-                .filter(Objects::nonNull)
-                .toList();
-        return 2 * (heard.size() + 1) > seats.size()
-                || leads().stream().anyMatch(leader)
-                || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);
+    DirectoryDoubts doubts() {
+        return doubts;
     }
 
     Revocations revocations() {
@@ -368,7 +291,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         List<Placement> placements = Directories.placements(newer);
         List<Group> all = new ArrayList<>();
         for (Placement placement : placements) {
-            all.add(groupsByName.computeIfAbsent(placement.getGroup(), name -> newGroup(placement, placements.size())));
+            all.add(groupsByName.computeIfAbsent(placement.getGroup(), name -> factory.newGroup(placement, placements.size())));
         }
         // Only now, so that a shard that starts at once finds every other shard's members.
         for (int i = 0; i < all.size(); i++) {
@@ -384,86 +307,6 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         roll = Tokens.roll(newer);
         desk.update(newer);
         peers.announce();
-    }
-
-    private Group newGroup(Placement placement, int groupCount) {
-        String name = placement.getGroup();
-        if (name.equals(Directories.CATALOG)) {
-            loadByLoop[0]++;
-            Supplier<VolumeStore<AuditRecord>> audit =
-                    once(() -> new VolumeStore<>(name, new AuditFormat(), loop, volumes, () -> keepersOfVolumes(name)));
-            return new Group(
-                    placement,
-                    loop,
-                    shared,
-                    random.nextLong(),
-                    () -> new Catalog(founding, loop, resources.background(), this, audit.get()));
-        }
-        Loop own = leastLoadedLoop(placement);
-        // Handing work to another thread costs more than it saves, unless that thread would be idle.
-        Loop leaders = loadByLoop.length >= 2 * groupCount - 1 ? leastLoadedLoop(placement) : null;
-        SplittableRandom seeds = random.split();
-        Supplier<BuildingRecords> records =
-                once(() -> new BuildingRecords(name, own, volumes, () -> keepersOfVolumes(name)));
-        return new Group(
-                placement,
-                own,
-                shared,
-                random.nextLong(),
-                () -> new ShardService(
-                        new Shard(name, own, leaders, transport, this, seeds.split()),
-                        new SharedHistory(
-                                new DecisionHistory(
-                                        name,
-                                        own,
-                                        disk,
-                                        resources.background(),
-                                        HISTORY_MIB,
-                                        error -> contained(name, error)),
-                                new OtherHistories(name, own, transport, () -> historians(name)),
-                                own),
-                        records.get(),
-                        own,
-                        leaders,
-                        resources.background(),
-                        siteRevocations));
-    }
-
-    /** For one loop. A node that never holds a group keeps nothing for it. */
-    private static <T> Supplier<T> once(Supplier<T> make) {
-        List<T> made = new ArrayList<>(1);
-        return () -> {
-            if (made.isEmpty()) {
-                made.add(make.get());
-            }
-            return made.get(0);
-        };
-    }
-
-    private List<String> keepersOfVolumes(String group) {
-        return clusterVersion() >= VolumeHost.FIRST_VERSION ? historians(group) : List.of();
-    }
-
-    /** The holders, but for those that are dead and being removed, whom nobody should wait for. */
-    private List<String> historians(String building) {
-        List<String> holders = new ArrayList<>(members(building));
-        for (Seat seat : directory.getCoordinatorsList()) {
-            if (seat.getLeaving() && peers.heartbeat(seat.getNode()) == null) {
-                holders.remove(seat.getNode());
-            }
-        }
-        return holders;
-    }
-
-    // A leader does far more than a follower, so leaders are spread first.
-    private Loop leastLoadedLoop(Placement placement) {
-        int least = 0;
-        for (int i = 1; i < loadByLoop.length; i++) {
-            least = loadByLoop[i] < loadByLoop[least] ? i : least;
-        }
-        int rank = placement.getWantedList().indexOf(self());
-        loadByLoop[least] += rank == 0 ? LEADER_WEIGHT : rank > 0 ? LEADER_WEIGHT / 5 : 1;
-        return resources.loops().get(least);
     }
 
     @Override
@@ -598,8 +441,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return release;
     }
 
-    @Override
-    public int clusterVersion() {
+    int clusterVersion() {
         return ClusterVersions.of(directory);
     }
 
@@ -608,84 +450,13 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return resources.heapBytes();
     }
 
-    @Override
-    public List<Alarm> conditions(BuildingPlan plan) {
-        return alarms.of(plan);
-    }
-
-    @Override
-    public TokenRoll tokens() {
+    TokenRoll tokens() {
         return roll;
-    }
-
-    @Override
-    public Heap heap() {
-        return heap;
-    }
-
-    @Override
-    public int keyPageBytes() {
-        return keyPageBytes;
-    }
-
-    @Override
-    public boolean hasDiskRoom(String building) {
-        return disks.haveRoom(members(building));
-    }
-
-    @Override
-    public void readDisk(Runnable task) {
-        resources.background().execute(task);
-    }
-
-    @Override
-    public void numbered(TxnId txn, List<PartId> parts) {
-        listener.numbered(txn, parts);
-    }
-
-    @Override
-    public void decided(Decision decision) {
-        listener.decided(decision);
     }
 
     @Override
     public void contained(String group, Throwable error) {
         LOG.error("{}: its member on {} has met an internal error. Keep this log for a report.", group, self(), error);
         listener.contained(group, error);
-    }
-
-    @Override
-    public void beforeTelling() {
-        listener.beforeTelling();
-    }
-
-    @Override
-    public void staleVote(StaleVote stale) {
-        listener.staleVote(stale);
-    }
-
-    @Override
-    public void acknowledged(String building, Alarm alarm) {
-        listener.acknowledged(building, alarm);
-    }
-
-    @Override
-    public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
-        listener.applied(building, index, entry, contents);
-    }
-
-    @Override
-    public void skipped(String device, long id, Skipped summary) {
-        listener.skipped(device, id, summary);
-    }
-
-    @Override
-    public void shownSample(String device, long id) {
-        listener.shownSample(device, id);
-    }
-
-    @Override
-    public void shownApplied(TxnId txn, String device) {
-        listener.shownApplied(txn, device);
     }
 }

@@ -105,7 +105,7 @@ final class StatusSurvey {
         // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
         // So is a newer directory that is on its way.
         boolean isAboutToChange = redundancy.mayBeChangingLeader()
-                || (!hosting.isCutOff() && !hosting.isAlone() && hosting.mayLackBuildings());
+                || (!hosting.doubts().isCutOff() && !hosting.isAlone() && hosting.doubts().mayLackBuildings());
         if (isAboutToChange && hosting.loop().nowUs() < dueUs) {
             hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;
@@ -135,7 +135,7 @@ final class StatusSurvey {
                     (int) leads,
                     beat != null
                             ? beat.getApiUrl()
-                            : hosting.isCutOff() ? hosting.peers().lastApiUrl(node) : "",
+                            : hosting.doubts().isCutOff() ? hosting.peers().lastApiUrl(node) : "",
                     beat == null ? "" : beat.getRelease()));
         }
         done.complete(new ClusterStatus(

@@ -3,12 +3,9 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
@@ -37,11 +34,6 @@ import org.rouse.tuples.Value;
  * another, so only the transaction's own lines and devices can abort it before its deadline.
  */
 public final class HomeTransaction {
-    private static final long POLL_OTHER_SHARD_US = 50_000;
-    private static final long POLL_DEVICE_US = 1_000_000;
-    private static final long POLL_BREAKER_US = 350_000;
-    private static final long POLL_LARGE_BAG_US = 100_000;
-
     final TxnId id;
     final Work work;
     final Caution caution;
@@ -50,21 +42,10 @@ public final class HomeTransaction {
     private final AttemptFacts facts;
     private final Standing standing;
     private final long begunUs;
-    // It is a field because Wakeups removes a task by its identity.
-    @SuppressWarnings("UnnecessaryLambda")
-    private final Runnable wake = () -> wake(true);
-
+    private final RoundWait wait;
+    final CourseChoice courses;
     final Backtracking backtracking = new Backtracking();
 
-    /** The course of the latest round, and the one that the next round alone takes in place of the first. */
-    private Program course;
-
-    private @Nullable Program nextCourse;
-
-    /** What the latest trial found, for the course that it let pass. */
-    private Map<String, Value> found = Map.of();
-
-    private List<String> sent = List.of();
     private @Nullable Round round;
     private int rounds;
     private boolean reachedDevices;
@@ -81,8 +62,6 @@ public final class HomeTransaction {
             .setReason(Reason.DEADLINE)
             .setDetail("it never had its turn")
             .build();
-    private List<String> watched = List.of();
-    private Loop.@Nullable Timer poll;
     private Loop.Timer deadline;
     private long deadlineUs;
     /** The firings of the same rule just before and after this one, which commit in that order. */
@@ -95,8 +74,9 @@ public final class HomeTransaction {
         this.tenure = home.tenure;
         this.id = id;
         this.work = work;
-        course = work.program();
         caution = new Caution(home.lateFailures, work);
+        courses = new CourseChoice(work, backtracking, caution);
+        wait = new RoundWait(tenure, this::wake);
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
         begunUs = tenure.steadyUs();
@@ -160,19 +140,7 @@ public final class HomeTransaction {
 
     /** Whether it can go on although this variable of its match has a new value. */
     public boolean outlasts(String variable) {
-        return sent.contains(variable);
-    }
-
-    /** What its match has bound, less what each round of this script binds afresh. */
-    Map<String, Value> bindingsFor(Script script) {
-        sent = script.sent();
-        if (sent.isEmpty() && found.isEmpty()) {
-            return work.pinned();
-        }
-        Map<String, Value> kept = new LinkedHashMap<>(found);
-        kept.putAll(work.pinned());
-        sent.forEach(kept::remove);
-        return kept;
+        return courses.bindsAfresh(variable);
     }
 
     /** The task, with this transaction to blame for an error in it. */
@@ -242,7 +210,7 @@ public final class HomeTransaction {
 
     /** At once, or those that have queued for its tuples would take them first. */
     void repeatRound() {
-        nextCourse = course;
+        courses.repeat();
         endRound();
         beginRound();
     }
@@ -282,7 +250,7 @@ public final class HomeTransaction {
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         if (why.getBreakerOpen()) {
             caution.metAnOpenBreaker();
-            nextCourse = course;
+            courses.repeat();
             endRound();
             start();
             return;
@@ -290,22 +258,13 @@ public final class HomeTransaction {
         if (why.getHeld()) {
             keptWaiting();
         }
-        boolean inWhen = step >= 0 && script.steps().get(step).when();
+        boolean inWhen = script.isInWhen(step);
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);
-        if (why.getStatus() == Progress.Status.LOST) {
-            caution.lostARound(course);
-        }
-        if (why.getFailedRoundDiffers()) {
-            caution.searchWasUndone(backtracking.refutations(), course, home.meanings::isDevice);
-        } else if (why.getStatus() == Progress.Status.LOST
-                && why.getReason() == Reason.NOK
-                && home.meanings.isDevice(why.getBag())) {
-            caution.readingUndidSearch(backtracking.refutations());
-        }
-        obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
+        courses.learnFrom(why, home.meanings::isDevice);
+        obstacle = courses.current().trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
-            if (step >= 0 && !course.trial && script.mayFaultOutOfOrder(step)) {
+            if (step >= 0 && !courses.current().trial && script.mayFaultOutOfOrder(step)) {
                 bindsAsWritten = true;
                 endRound();
                 backtracking.reset();
@@ -315,73 +274,32 @@ public final class HomeTransaction {
             }
             return;
         }
-        if (why.getStatus() == Progress.Status.UNMET && step >= 0 && !inWhen && (course.trial || !choices.isEmpty())) {
+        if (why.getStatus() == Progress.Status.UNMET && step >= 0 && !inWhen && (courses.current().trial || !choices.isEmpty())) {
             backtracking.refuted(requireNonNull(round).refutation(step));
         }
         endRound();
-        long pollUs = why.getStaysOpen()
-                ? POLL_BREAKER_US
-                : script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
-            nextCourse = course;
+            courses.repeat();
             awaitTurnToSearch();
         } else if (why.getStatus() == Progress.Status.UNREADY) {
             caution.waits();
             meet(script, why);
-            await(List.of(why.getBag()), pollUs);
+            await(RoundWait.forBag(script, why));
         } else if (why.getFailedRoundDiffers() && caution.keepsFindingDifferences()) {
-            await(List.of(), POLL_OTHER_SHARD_US);
+            await(RoundWait.BRIEFLY);
         } else if (why.getStatus() != Progress.Status.UNMET) {
             backtracking.rewind();
             start();
-        } else if (backtracking.next(backtracking.isRetryingATrial() ? script.choicesBefore(step) : choices)) {
-            nextCourse = course;
-            start();
-        } else if (course.fallback != null && !inWhen && (choices.isEmpty() || !course.trial)) {
-            if (course.trial) {
-                backtracking.foundTheIfFalse();
-            }
-            turnTo(course.fallback);
-        } else if (why.getLongSearch()) {
-            awaitTurnToSearch();
         } else {
-            nextCourse = inWhen ? null : backtracking.backToTrial();
-            if (nextCourse != null) {
-                found = Map.of();
-                start();
-            } else {
-                awaitTuples(script);
-            }
+            follow(courses.afterUnmet(script, step, choices, why.getLongSearch()), script);
         }
-    }
-
-    List<String> stills() {
-        return caution.stills(course);
-    }
-
-    boolean isOnTrial() {
-        return course.trial;
     }
 
     /** The round has met all the lines of a trial. */
     void passedTrial(Script script, Map<String, Value> values) {
         Round passed = requireNonNull(round);
         endRound();
-        if (course.sequel == null) {
-            awaitTuples(script);
-        } else if (course.sequel.trial) {
-            turnTo(course.sequel);
-        } else {
-            backtracking.leave(
-                    course,
-                    passed.choice(),
-                    course.sequel.dependsOnChoices
-                            ? script.choicesBefore(script.steps().size())
-                            : List.of());
-            found = values;
-            nextCourse = course.sequel;
-            start();
-        }
+        follow(courses.afterTrial(script, passed::choice, values), script);
     }
 
     void passedDryRound() {
@@ -389,24 +307,15 @@ public final class HomeTransaction {
         repeatRound();
     }
 
-    private void turnTo(Program other) {
-        backtracking.reset();
-        nextCourse = caution.inItsOrder(other);
-        start();
-    }
-
-    private void awaitTuples(Script latest) {
-        caution.waits();
-        Script first = requireNonNullElse(work.program().script, latest);
-        await(
-                course == work.program()
-                        ? first.homeBags()
-                        : Stream.concat(first.homeBags().stream(), latest.homeBags().stream())
-                                .distinct()
-                                .toList(),
-                first.otherBuildings().isEmpty() && latest.otherBuildings().isEmpty()
-                        ? POLL_DEVICE_US
-                        : POLL_OTHER_SHARD_US);
+    private void follow(CourseChoice.Next chosen, Script latest) {
+        switch (chosen) {
+            case ROUND -> start();
+            case AWAIT_TURN_TO_SEARCH -> awaitTurnToSearch();
+            case AWAIT_TUPLES -> {
+                caution.waits();
+                await(RoundWait.forTuples(requireNonNullElse(work.program().script, latest), latest, courses.isOnTheFirst()));
+            }
+        }
     }
 
     /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
@@ -420,9 +329,7 @@ public final class HomeTransaction {
     }
 
     private void beginRound() {
-        boolean afresh = nextCourse == null;
-        Program wanted = requireNonNullElse(nextCourse, caution.firstCourse());
-        nextCourse = null;
+        CourseChoice.Planned planned = courses.takeNext();
         if (ended || round != null) {
             return;
         }
@@ -430,20 +337,12 @@ public final class HomeTransaction {
             home.turns.leave(this);
             return;
         }
-        stopWaiting();
+        wait.end();
         if (previous != null) {
             standing.comeAfter(previous.rank());
         }
-        course = wanted;
-        if (afresh) {
-            backtracking.rewind();
-        }
-        if (afresh || wanted == work.program()) {
-            found = Map.of();
-            backtracking.forgetTheIf();
-            caution.takeWhatWasLeftOver();
-        }
-        NameResolver.Result meaning = home.meanings.lookUp(course);
+        courses.begin(planned);
+        NameResolver.Result meaning = home.meanings.lookUp(courses.current());
         if (meaning instanceof NameResolver.Invalid invalid) {
             abort(Progress.newBuilder()
                     .setReason(Reason.INVALID)
@@ -466,8 +365,8 @@ public final class HomeTransaction {
                     home.participant.devices().keepOffers(script.homeBags());
                 }
                 obstacle = crowded;
-                sent = script.sent();
-                nextCourse = course;
+                courses.noteScript(script);
+                courses.repeat();
                 return;
             }
             if (bindsAsWritten) {
@@ -476,7 +375,7 @@ public final class HomeTransaction {
                 script = script.inOrderOfNames();
             }
             boolean dry = !passedDryRound && home.meetings.needsDryRound(work, script);
-            boolean allEarly = dry || caution.bindsAllEarly() || course.trial;
+            boolean allEarly = dry || caution.bindsAllEarly() || courses.current().trial;
             passedDryRound = false;
             Round started = new Round(home, this, allEarly ? script.allEarly() : script, ++rounds, dry);
             round = started;
@@ -484,16 +383,15 @@ public final class HomeTransaction {
         }
     }
 
-    /** Its turn is signalled under its id. */
     private void awaitTurnToSearch() {
         caution.waits();
-        await(List.of(Protos.text(id)), POLL_LARGE_BAG_US);
+        await(RoundWait.forTurnToSearch(id));
     }
 
     private void awaitShard(String building) {
         worthRecording = true;
         obstacle = RoundStops.silence(building);
-        await(List.of(building), POLL_OTHER_SHARD_US);
+        await(RoundWait.forShard(building));
     }
 
     /** A rule's deadline runs from its meeting with devices that listen only in their windows. A client's never moves. */
@@ -511,31 +409,18 @@ public final class HomeTransaction {
         }
     }
 
-    private void await(List<String> names, long pollUs) {
+    private void await(RoundWait.Awaited awaited) {
         home.turns.leave(this);
         backtracking.reset();
-        watched = names;
-        names.forEach(name -> tenure.wakeups().add(name, wake));
-        poll = tenure.agenda().after(pollUs, () -> wake(false));
+        wait.begin(awaited);
     }
 
     private void wake(boolean onNews) {
-        if (poll != null) {
-            stopWaiting();
-            if (onNews) {
-                backtracking.hearNews();
-            }
-            standing.lookAgain(tenure.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
-            start();
+        if (onNews) {
+            backtracking.hearNews();
         }
-    }
-
-    private void stopWaiting() {
-        if (poll != null) {
-            poll.cancel();
-            poll = null;
-            watched.forEach(name -> tenure.wakeups().remove(name, wake));
-        }
+        standing.lookAgain(tenure.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
+        start();
     }
 
     /** The firings behind this one were bound on the assumption that it would commit first. */
@@ -574,7 +459,7 @@ public final class HomeTransaction {
         }
         ended = true;
         deadline.cancel();
-        stopWaiting();
+        wait.end();
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             requireNonNull(round).committed();
             round = null;
@@ -597,7 +482,7 @@ public final class HomeTransaction {
     private void resume() {
         if (round != null) {
             round.proceed();
-        } else if (poll == null) {
+        } else if (!wait.isUnderWay()) {
             start();
         }
     }

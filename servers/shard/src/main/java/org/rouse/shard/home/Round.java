@@ -1,16 +1,13 @@
 package org.rouse.shard.home;
 
-import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Culprit;
@@ -20,9 +17,7 @@ import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
 import org.rouse.shard.proto.Progress;
-import org.rouse.shard.proto.WatchedWrite;
 import org.rouse.shard.state.Ops;
-import org.rouse.shard.state.SpreadCommits;
 
 /**
  * One try at taking a transaction from nothing to its commit. {@link RoundState} has its states and their legal order.
@@ -67,7 +62,7 @@ final class Round {
         this.number = number;
         resume = () -> tenure.agenda().soon(transaction.own(this::proceed));
         shares = new Shares(home, transaction.id, number);
-        values = new RoundValues(transaction.bindingsFor(script));
+        values = new RoundValues(transaction.courses.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
         unprobed = transaction.caution.probes()
                 ? script.steps().stream().map(Script.Step::building).distinct().iterator()
@@ -118,7 +113,7 @@ final class Round {
                 steps,
                 chose,
                 transaction.backtracking::skip,
-                transaction.bindingsFor(script).keySet(),
+                transaction.courses.bindingsFor(script).keySet(),
                 Bindings.read(values.toBindWith(Advance.Goal.REHEARSE)));
     }
 
@@ -215,7 +210,7 @@ final class Round {
     private void bindEarly() {
         if (nextStep < script.early()) {
             bindNextEarlyStep();
-        } else if (transaction.isOnTrial()) {
+        } else if (transaction.courses.isOnTrial()) {
             transaction.passedTrial(script, Bindings.read(values.bound()));
         } else {
             enter(RoundState.REHEARSING);
@@ -395,19 +390,11 @@ final class Round {
 
     /** A match that another shard's readings feed is judged only once they have come as far as that shard's votes. */
     private boolean awaitsFeed() {
-        for (Script.Step step : script.steps()) {
-            if (step.when() && !isHome(step.building()) && isAheadOfItsFeed(step)) {
-                tenure.wakeups().add(step.building(), resume);
-                return true;
-            }
+        String building = shares.firstAheadOfItsFeed(script);
+        if (building != null) {
+            tenure.wakeups().add(building, resume);
         }
-        return false;
-    }
-
-    private boolean isAheadOfItsFeed(Script.Step step) {
-        return tenure.state().followedTo(step.building())
-                        < requireNonNull(shares.get(step.building())).progress.getFeedCursor()
-                || tenure.state().copies().anyUnfinished(step.names());
+        return building != null;
     }
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
@@ -443,54 +430,7 @@ final class Round {
 
     private void decide() {
         Invariants.check(nextStep == script.steps().size(), "every step is bound before the decision");
-        List<Op> ops = new ArrayList<>();
-        List<List<WatchedWrite>> watched = new ArrayList<>();
-        for (Share share : shares.all()) {
-            if (share.mayHaveAnExpiredEvent()) {
-                stop(RoundStops.failed(share.progress.getExpiringBag(), "the event expired before the decision"), -1);
-                return;
-            } else if (share.isHome()) {
-                List<Op> own = home.participant.readyOps(transaction.id);
-                if (own == null) {
-                    // The branch has just stopped, has yet to wait for those before it, or has a reader that has had to
-                    // ask afresh.
-                    requests.ask(share, -1, share.request.getGoal());
-                    return;
-                }
-                ops.addAll(own);
-                watched.add(SpreadCommits.watchedWrites(tenure.plan(), own));
-            } else {
-                Invariants.check(
-                        !share.holds || share.isPrepared(),
-                        "every other shard's branch is prepared before the decision");
-                ops.addAll(share.progress.getOpsList());
-                watched.add(share.progress.getWatchedWritesList());
-            }
-        }
-        if (!script.far().puts().isEmpty() && !addFarPuts(ops)) {
-            return;
-        }
-        transaction.commit(
-                script.inLineOrder(ops),
-                shares.voteAgeMs(),
-                home.deliveries.owedBy(transaction.id, shares.all(), watched),
-                script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
-    }
-
-    /** Adds the puts at other sites. Returns false if the transaction has had to abort instead. */
-    private boolean addFarPuts(List<Op> ops) {
-        String why = "too much of " + tenure.building()
-                + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
-        try {
-            if (home.parcels.hasRoomFor(transaction.work.urgency())) {
-                ops.addAll(script.far().ops(Bindings.read(values.bound())));
-                return true;
-            }
-        } catch (ArithmeticException | IllegalArgumentException fault) {
-            why = String.valueOf(fault.getMessage());
-        }
-        stop(RoundStops.failed(script.far().puts().get(0).bag(), why), -1);
-        return false;
+        new RoundDecision(home, transaction, script, values).take(shares, requests);
     }
 
     /**

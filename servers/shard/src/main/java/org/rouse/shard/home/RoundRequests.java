@@ -172,7 +172,7 @@ final class RoundRequests {
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (searching) {
-            transaction.stills().forEach(request::addStills);
+            transaction.courses.stills().forEach(request::addStills);
         }
         HeldUp heldUp = transaction.heldUp();
         if (heldUp != null) {
@@ -205,7 +205,7 @@ final class RoundRequests {
             script.exact().forEach(request::addExact);
             script.sent().forEach(request::addSent);
             request.setSkip(transaction.backtracking.skip(step))
-                    .setEndsAtAFault(!transaction.isOnTrial()
+                    .setEndsAtAFault(!transaction.courses.isOnTrial()
                             && !script.steps().get(step).when())
                     .setCommandsFollow(!script.otherBuildings().isEmpty()
                             && !script.showsAllCommands(step, goal == Advance.Goal.REHEARSE));

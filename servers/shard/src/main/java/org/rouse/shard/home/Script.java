@@ -158,6 +158,11 @@ record Script(
         return Names.belongsToNoBuilding(bag) ? home : Names.building(bag);
     }
 
+    /** Whether the step is one of {@code when}. An index of -1 stands for no step. */
+    boolean isInWhen(int step) {
+        return step >= 0 && steps.get(step).when();
+    }
+
     int whenSteps() {
         return (int) steps.stream().filter(Step::when).count();
     }

@@ -1,5 +1,7 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.state.ShardState;
+import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -53,6 +55,21 @@ final class Shares {
     /** Whether any branch has sensors whose values go to actuators. */
     boolean anyPins() {
         return all().stream().anyMatch(share -> share.pins);
+    }
+
+    /** The first other building of {@code when} whose branch has seen changes that its feed has yet to bring here. */
+    @Nullable
+    String firstAheadOfItsFeed(Script script) {
+        ShardState state = home.tenure.state();
+        for (Script.Step step : script.steps()) {
+            if (step.when() && !step.building().equals(home.tenure.building())) {
+                long seen = requireNonNull(get(step.building())).progress.getFeedCursor();
+                if (state.followedTo(step.building()) < seen || state.copies().anyUnfinished(step.names())) {
+                    return step.building();
+                }
+            }
+        }
+        return null;
     }
 
     /** The age of the oldest vote of a sensor, rounded up. Zero if none has voted. */

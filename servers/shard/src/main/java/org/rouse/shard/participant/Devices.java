@@ -3,13 +3,8 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +25,6 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Dropped;
-import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
@@ -45,7 +39,6 @@ import org.rouse.shard.state.Snapshots;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
-import org.rouse.tuples.Value;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
@@ -68,8 +61,7 @@ public final class Devices implements Cells.Listener {
     private final Map<String, Map<Long, Heard>> earlySamples = new HashMap<>();
     private final Map<String, TokenBucket> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
-    /** The devices that have events which can expire, and a time before which none does. */
-    private final Map<String, Long> withEvents = new LinkedHashMap<>();
+    private final EventExpiry expiry;
 
     private long nextHoldsLookUs;
 
@@ -95,17 +87,13 @@ public final class Devices implements Cells.Listener {
         joinOrder = new JoinOrder(tenure);
         this.backlogs = backlogs;
         this.ballots = ballots;
+        expiry = new EventExpiry(tenure, ballots);
         this.onApplied = onApplied;
     }
 
-    /** Finds the events that can expire, some of which may now be under other names. */
     public void followPlan() {
         nameplates.followPlan();
-        for (String name : tenure.plan().devices().keySet()) {
-            if (!tenure.state().device(name).expiries().isEmpty()) {
-                withEvents.put(name, Long.MIN_VALUE);
-            }
-        }
+        expiry.followPlan();
     }
 
     /** Lets go of what has been heard from these devices and is not in the log, before a new site gives their names to others. */
@@ -227,18 +215,10 @@ public final class Devices implements Cells.Listener {
         return Nameplates.inPlan(tenure.state().device(device.getName()), filter.sound(device.getName(), heard));
     }
 
-    /** Removes the events whose time is up. */
     public void tick() {
         tenure.ticker()
-                .briskIf(!withEvents.isEmpty() || !tenure.state().pending().isEmpty());
-        long nowUs = tenure.steadyUs();
-        List<String> due = new ArrayList<>();
-        withEvents.forEach((name, firstUs) -> {
-            if (firstUs <= nowUs) {
-                due.add(name);
-            }
-        });
-        due.forEach(this::expire);
+                .briskIf(expiry.isTiming() || !tenure.state().pending().isEmpty());
+        expiry.tick();
         dropEndedHolds();
         backlogs.tick();
     }
@@ -290,7 +270,7 @@ public final class Devices implements Cells.Listener {
             earlySamples.remove(device.getName());
             for (Entry entry : tenure.state().shelves().entries(device.getName())) {
                 if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
-                    removeEvent(device.getName(), entry.id());
+                    expiry.removeEvent(device.getName(), entry.id());
                 }
             }
             if (state.fits()) {
@@ -460,53 +440,8 @@ public final class Devices implements Cells.Listener {
         // An event that arrives too late is a match for an instant, and so is recorded as missed.
         tenure.agenda().matchNow();
         if (state.hasExpiries()) {
-            expire(name, lostCount ? Long.MAX_VALUE : tenure.steadyUs());
+            expiry.expire(name, lostCount ? Long.MAX_VALUE : tenure.steadyUs());
         }
-    }
-
-    private void expire(String name) {
-        expire(name, tenure.steadyUs());
-    }
-
-    private void expire(String name, long byUs) {
-        Map<Long, Long> expiries = tenure.state().device(name).expiries();
-        if (!expiries.isEmpty() && Collections.min(expiries.values()) <= byUs) {
-            expiredEvents(name, expiries, byUs).forEach(id -> removeEvent(name, id));
-        }
-        if (expiries.isEmpty()) {
-            withEvents.remove(name);
-        } else {
-            withEvents.put(name, Collections.min(expiries.values()));
-        }
-    }
-
-    /** Oldest first. Ages are rounded and frames delayed, so an event also goes once a younger one of its point is due. */
-    private Collection<Long> expiredEvents(String name, Map<Long, Long> expiries, long byUs) {
-        ArrayDeque<Long> expired = new ArrayDeque<>();
-        Set<Value> points = new HashSet<>();
-        List<Entry> entries = tenure.state().shelves().entries(name);
-        for (int index = entries.size() - 1; index >= 0; index--) {
-            Entry entry = entries.get(index);
-            Long dueUs = expiries.get(entry.id());
-            if (dueUs != null && (dueUs <= byUs || points.contains(entry.tuple().get(0)))) {
-                points.add(entry.tuple().get(0));
-                expired.addFirst(entry.id());
-            }
-        }
-        return expired;
-    }
-
-    /** One at a time, so that each is its rule's match in turn. */
-    private void removeEvent(String name, long id) {
-        long dueUs = tenure.state().device(name).expiries().getOrDefault(id, tenure.steadyUs());
-        ballots.expired(name, id);
-        tenure.trace().changed(name);
-        tenure.log()
-                .recordAsOf(
-                        dueUs,
-                        Fact.newBuilder()
-                                .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
-        tenure.agenda().matchNow();
     }
 
     private void applied(DeviceSpec device, @Nullable PendingPart part, GatewayItem ack) {

@@ -1,0 +1,75 @@
+package org.rouse.coordinator;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Seat;
+
+/** Judges how far a node may trust its copy of the directory, by whom it hears. Any thread may ask. */
+final class DirectoryDoubts {
+    private static final long FINDING_OTHERS_US = 15_000_000;
+
+    private final Hosting hosting;
+    private final WatchedDisk disk;
+    private final long startedUs;
+
+    DirectoryDoubts(Hosting hosting, WatchedDisk disk) {
+        this.hosting = hosting;
+        this.disk = disk;
+        startedUs = hosting.loop().nowUs();
+    }
+
+    /** Whether the directory is older than another node's, or this node has not had the time to find out. */
+    boolean mayBeBehind() {
+        Directory own = hosting.directory();
+        List<Heartbeat> others = heardAmong(own.getCoordinatorsList());
+        boolean unheard = others.isEmpty() && own.getCoordinatorsCount() > 1;
+        return own.getVersion() == 0
+                || (unheard && hosting.loop().nowUs() - startedUs < FINDING_OTHERS_US)
+                || others.stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
+    }
+
+    /** Whether this node hears neither a majority of the coordinators nor any shard's leader, as when it has been removed. */
+    boolean isCutOff() {
+        return isStuckBehind() || isOutOfTouch();
+    }
+
+    /** Whether its disk keeps it from using a newer directory, for which nobody waits any more. */
+    boolean isStuckBehind() {
+        return disk.hangs() && mayBeBehind();
+    }
+
+    /** Whether a newer directory could exist without this node hearing of it. */
+    private boolean mayHaveMissedNews() {
+        return isOutOfTouch() || hosting.isAlone() || (hosting.peers().isWaking() && hosting.directory().getCoordinatorsCount() > 1);
+    }
+
+    boolean mayLackBuildings() {
+        return mayHaveMissedNews() || hosting.peers().knowsOfOtherBuildings(hosting.directory());
+    }
+
+    /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
+    boolean mayDeny() {
+        return !mayHaveMissedNews() && hearsAMajorityOr(lead -> lead.getGroup().equals(Directories.CATALOG));
+    }
+
+    private boolean isOutOfTouch() {
+        return !hearsAMajorityOr(lead -> true);
+    }
+
+    private boolean hearsAMajorityOr(Predicate<Lead> leader) {
+        List<Seat> seats = hosting.directory().getCoordinatorsList();
+        List<Heartbeat> heard = heardAmong(seats);
+        return 2 * (heard.size() + 1) > seats.size()
+                || hosting.leads().stream().anyMatch(leader)
+                || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);
+    }
+
+    private List<Heartbeat> heardAmong(List<Seat> seats) {
+        return seats.stream().map(Seat::getNode).filter(node -> !node.equals(hosting.self())).map(hosting::heartbeat).filter(Objects::nonNull).toList();
+    }
+}

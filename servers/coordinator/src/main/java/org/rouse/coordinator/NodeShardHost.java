@@ -1,0 +1,134 @@
+package org.rouse.coordinator;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.Skipped;
+import org.rouse.messages.proto.TokenRoll;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.SiteMap;
+import org.rouse.shard.ReplicaContents;
+import org.rouse.shard.ShardHost;
+import org.rouse.shard.proto.StaleVote;
+import org.rouse.shard.state.Heap;
+
+/** What a node gives its shards, and the way by which their news reaches its listener. */
+final class NodeShardHost implements ShardHost {
+    private final Hosting hosting;
+    private final NodeResources resources;
+    private final NodeListener listener;
+    private final Heap heap;
+    private final int keyPageBytes;
+
+    NodeShardHost(Hosting hosting, NodeResources resources, NodeListener listener, Heap heap, int keyPageBytes) {
+        this.hosting = hosting;
+        this.resources = resources;
+        this.listener = listener;
+        this.heap = heap;
+        this.keyPageBytes = keyPageBytes;
+    }
+
+    @Override
+    public List<String> members(String building) {
+        return hosting.members(building);
+    }
+
+    @Override
+    public TokenRoll tokens() {
+        return hosting.tokens();
+    }
+
+    @Override
+    public SiteMap siteMap() {
+        return hosting.siteMap();
+    }
+
+    @Override
+    public Release release() {
+        return hosting.release();
+    }
+
+    @Override
+    public int clusterVersion() {
+        return hosting.clusterVersion();
+    }
+
+    @Override
+    public void contained(String group, Throwable error) {
+        hosting.contained(group, error);
+    }
+
+    @Override
+    public List<Alarm> conditions(BuildingPlan plan) {
+        return hosting.alarms().of(plan);
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
+    }
+
+    @Override
+    public int keyPageBytes() {
+        return keyPageBytes;
+    }
+
+    @Override
+    public boolean hasDiskRoom(String building) {
+        return hosting.disks().haveRoom(members(building));
+    }
+
+    @Override
+    public void readDisk(Runnable task) {
+        resources.background().execute(task);
+    }
+
+    @Override
+    public void numbered(TxnId txn, List<PartId> parts) {
+        listener.numbered(txn, parts);
+    }
+
+    @Override
+    public void decided(Decision decision) {
+        listener.decided(decision);
+    }
+
+    @Override
+    public void beforeTelling() {
+        listener.beforeTelling();
+    }
+
+    @Override
+    public void staleVote(StaleVote stale) {
+        listener.staleVote(stale);
+    }
+
+    @Override
+    public void acknowledged(String building, Alarm alarm) {
+        listener.acknowledged(building, alarm);
+    }
+
+    @Override
+    public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
+        listener.applied(building, index, entry, contents);
+    }
+
+    @Override
+    public void skipped(String device, long id, Skipped summary) {
+        listener.skipped(device, id, summary);
+    }
+
+    @Override
+    public void shownSample(String device, long id) {
+        listener.shownSample(device, id);
+    }
+
+    @Override
+    public void shownApplied(TxnId txn, String device) {
+        listener.shownApplied(txn, device);
+    }
+}

@@ -1,0 +1,81 @@
+package org.rouse.shard.home;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.rouse.messages.proto.Op;
+import org.rouse.shard.leading.Invariants;
+import org.rouse.shard.participant.Bindings;
+import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.SpreadCommits;
+
+/** The last step of a round: it puts the branches' ops together into the one fact that commits them all. */
+final class RoundDecision {
+    private final Home home;
+    private final HomeTransaction transaction;
+    private final Script script;
+    private final RoundValues values;
+
+    RoundDecision(Home home, HomeTransaction transaction, Script script, RoundValues values) {
+        this.home = home;
+        this.transaction = transaction;
+        this.script = script;
+        this.values = values;
+    }
+
+    /** Commits the transaction, stops the round, or asks the home's own branch again. */
+    void take(Shares shares, RoundRequests requests) {
+        List<Op> ops = new ArrayList<>();
+        List<List<WatchedWrite>> watched = new ArrayList<>();
+        for (Share share : shares.all()) {
+            if (share.mayHaveAnExpiredEvent()) {
+                fail(share.progress.getExpiringBag(), "the event expired before the decision");
+                return;
+            } else if (share.isHome()) {
+                List<Op> own = home.participant.readyOps(transaction.id);
+                if (own == null) {
+                    // The branch has just stopped, has yet to wait for those before it, or has a reader that has had to
+                    // ask afresh.
+                    requests.ask(share, -1, share.request.getGoal());
+                    return;
+                }
+                ops.addAll(own);
+                watched.add(SpreadCommits.watchedWrites(home.tenure.plan(), own));
+            } else {
+                Invariants.check(
+                        !share.holds || share.isPrepared(),
+                        "every other shard's branch is prepared before the decision");
+                ops.addAll(share.progress.getOpsList());
+                watched.add(share.progress.getWatchedWritesList());
+            }
+        }
+        if (!script.far().puts().isEmpty() && !addFarPuts(ops)) {
+            return;
+        }
+        transaction.commit(
+                script.inLineOrder(ops),
+                shares.voteAgeMs(),
+                home.deliveries.owedBy(transaction.id, shares.all(), watched),
+                script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
+    }
+
+    /** Adds the puts at other sites. Returns false if the transaction has had to abort instead. */
+    private boolean addFarPuts(List<Op> ops) {
+        String why = "too much of " + home.tenure.building()
+                + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
+        try {
+            if (home.parcels.hasRoomFor(transaction.work.urgency())) {
+                ops.addAll(script.far().ops(Bindings.read(values.bound())));
+                return true;
+            }
+        } catch (ArithmeticException | IllegalArgumentException fault) {
+            why = String.valueOf(fault.getMessage());
+        }
+        fail(script.far().puts().get(0).bag(), why);
+        return false;
+    }
+
+    private void fail(String bag, String why) {
+        transaction.stopped(script, RoundStops.failed(bag, why), -1, List.of());
+    }
+}
