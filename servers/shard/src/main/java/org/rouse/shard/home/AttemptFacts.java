@@ -40,7 +40,7 @@ final class AttemptFacts {
         begunWallUs = tenure.loop().wallUs();
     }
 
-    /** Once this is committed, the transaction gets a result whatever becomes of this leader. Only the first call counts. */
+    /** Logs that the transaction has begun, so that it gets a result whatever becomes of this leader. Only the first call counts. */
     void begun(Runnable onCommit) {
         if (!announced) {
             announced = true;

@@ -38,7 +38,7 @@ final class Backtracking {
     /** A trial is going through its choices for an {@code else}, whose lines may link any of its steps. */
     private boolean retrying;
 
-    /** It has been through them once, and there has been no news since. */
+    /** Whether the search has been through all of that trial's choices, with no news since. */
     private boolean spent;
 
     private boolean wentBack;

@@ -34,7 +34,7 @@ final class Caution {
         this.work = work;
     }
 
-    /** After a late line has failed once, no device is woken again until all of them look likely to pass. */
+    /** Whether every late line is rehearsed before any device is woken, as it is once one of them has failed. */
     boolean rehearsesAll() {
         return rehearsesAll;
     }
@@ -43,7 +43,7 @@ final class Caution {
         return bindsAllEarly || differences > 0 || !stillness.bags().isEmpty() || (probes && lateFailures.hasAny(work));
     }
 
-    /** Whether it has met an open breaker. Each round then begins with a probe. That of a late line is to bind it early. */
+    /** Whether the transaction has met an open breaker, so that each round begins with a probe. A late line is probed by binding it early. */
     boolean probes() {
         return probes;
     }
@@ -80,7 +80,7 @@ final class Caution {
         return stillness.turned() && course.turned != null ? course.turned : course;
     }
 
-    /** It may be a writer that it waits for. */
+    /** Stops keeping bags still while the transaction waits, since it may be waiting for one of their writers. */
     void waits() {
         stillness = Stilling.NONE;
     }

@@ -49,7 +49,7 @@ public final class ChannelTurns {
     /** What a round in a full cell needs. */
     private static final long LEAST_LEFT_US = 1_000_000;
 
-    /** At this strain there is room for about one round. */
+    /** The strain at which a channel has room for about one round. */
     private static final int STRAIN_OF_ONE_ROUND = 4;
 
     /** A leader that is short of time may have thousands waiting. */
@@ -73,7 +73,7 @@ public final class ChannelTurns {
     private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
     private final Map<HomeTransaction, Turn> turns = new HashMap<>();
-    /** Those of all cells. */
+    /** The waiting turns of all cells. */
     private final TreeSet<Turn> newestFirst = new TreeSet<>(NEWEST_FIRST);
 
     private int ticks;
@@ -127,7 +127,10 @@ public final class ChannelTurns {
         return channel == null ? Long.MIN_VALUE : channel.shedUs;
     }
 
-    /** Null if a round may begin. Otherwise the transaction is started again when one may, and this says why it waits. */
+    /**
+     * Takes a turn on the channel, and returns null if a round may begin. Otherwise it returns why not, and the
+     * transaction is started again when one may.
+     */
     @Nullable
     Progress take(HomeTransaction transaction, Script script) {
         Turn turn = turns.get(transaction);
@@ -157,7 +160,7 @@ public final class ChannelTurns {
         return channel.waiting.size() <= channel.underWay.size();
     }
 
-    /** It needs the channel no more, or not now. */
+    /** Gives up the transaction's turn, or its place in the queue. */
     void leave(HomeTransaction transaction) {
         Turn turn = turns.remove(transaction);
         if (turn != null && turn.channel.underWay.remove(turn)) {

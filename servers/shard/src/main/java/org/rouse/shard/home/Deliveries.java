@@ -177,7 +177,7 @@ public final class Deliveries {
                         () -> peers.send(building, PeerMessage.newBuilder().setConclusion(answer)));
     }
 
-    /** False again once that shard has applied all of it. */
+    /** Whether this home has committed that branch. It turns false again once the branch's shard has applied all of it. */
     boolean hasCommitted(String building, Conclusion branch) {
         return of(branch.getTxn()).stream()
                 .anyMatch(delivery ->

@@ -53,7 +53,7 @@ public final class FollowUps {
         /** The stage that its home, if that is another shard, has let go. */
         int opened;
 
-        /** When it was seen to be committed. */
+        /** When this leader saw that the decision was committed. */
         @Nullable
         Long committedUs;
 

@@ -102,7 +102,7 @@ public final class Home {
         }
     }
 
-    /** Null once the transaction has ended. */
+    /** What to blame for an internal error in the transaction, or null once that has ended. */
     public @Nullable Culprit culprit(TxnId txn) {
         HomeTransaction transaction = undecided.get(txn);
         return transaction == null ? null : transaction.work.culprit();

@@ -53,7 +53,10 @@ public final class HomeTransaction {
     private boolean wasHeld;
     private boolean met;
     private boolean passedDryRound;
-    /** Set once a round has met a fault. Only then are counters held while devices vote, to find out whether it stands. */
+    /**
+     * Whether a round has met a fault, so that lines are bound in their written order to see if it stands. Only then are
+     * counters held while devices vote.
+     */
     private boolean bindsAsWritten;
 
     private boolean ended;
@@ -97,24 +100,24 @@ public final class HomeTransaction {
         return reachedDevices;
     }
 
-    /** Whether it has waited out its deadline and woken nobody. That was as good as a pause, and cost no battery anything. */
+    /** Whether the transaction has waited out its deadline and woken nobody. That was as good as a pause, and cost no battery anything. */
     boolean onlyWaited() {
         return !reachedDevices && leftUs() == 0;
     }
 
-    /** What it waits for while it holds nothing, in words. Null during a round, or a meeting with devices that is in time. */
+    /** What the transaction waits for while it holds nothing, in words. Null during a round, or a meeting with devices that is in time. */
     public @Nullable String holdup() {
         return round != null || obstacle.getPatienceMs() > 0
                 ? null
                 : facts.blamed(obstacle) + ": " + obstacle.getDetail();
     }
 
-    /** Whether it is a hold that it waits for, while it holds nothing. */
+    /** Whether the transaction is between two rounds, and waits for a hold to end. */
     public boolean waitsForAHold() {
         return holdup() != null && obstacle.getHeld();
     }
 
-    /** Its match is over. It leaves no record if it never got as far as its actions. */
+    /** Ends a firing whose match is over. It leaves no record if it never got as far as its actions. */
     public void cancel(String why) {
         if (ended) {
             return;
@@ -138,7 +141,7 @@ public final class HomeTransaction {
         return ended;
     }
 
-    /** Whether it can go on although this variable of its match has a new value. */
+    /** Whether the firing can go on although this variable of its match has a new value. */
     public boolean outlasts(String variable) {
         return courses.bindsAfresh(variable);
     }
@@ -170,7 +173,7 @@ public final class HomeTransaction {
         return wasHeld;
     }
 
-    /** Null unless a hold has kept it, or its rule, waiting. */
+    /** How holds have kept the transaction or its rule waiting, or null if none has. */
     @Nullable
     HeldUp heldUp() {
         return wasHeld && !work.isRule()
@@ -208,7 +211,7 @@ public final class HomeTransaction {
         return true;
     }
 
-    /** At once, or those that have queued for its tuples would take them first. */
+    /** Begins another round at once, or the transactions that have queued for this one's tuples would take them first. */
     void repeatRound() {
         courses.repeat();
         endRound();

@@ -76,7 +76,7 @@ public final class NameResolver {
         tenure.wakeups().signal(building);
     }
 
-    /** As far as it has heard. */
+    /** Whether the bag is a device, as far as this shard has heard. */
     boolean isDevice(String bag) {
         Heard known = heard.get(bag);
         return known != null

@@ -29,7 +29,7 @@ public final class ParcelReceiver {
     private final ObjIntConsumer<Decision> onCascade;
     private final RemovedBags removedBags;
 
-    /** By sender, the shipment that is being carried out. */
+    /** The shipment that is being carried out, by its sender. */
     private final Map<String, Unpacking> unpacking = new HashMap<>();
 
     /** The keeper of puts whose bags an edit has removed while they were on their way. */

@@ -38,7 +38,7 @@ public final class ParcelSender {
         this.deliveries = deliveries;
     }
 
-    /** By building, since when a receipt has been awaited. */
+    /** Since when a receipt has been awaited, by building. */
     public Map<String, Long> waitingSinceUs() {
         Map<String, Long> since = new TreeMap<>();
         awaited.forEach((building, shipment) -> since.put(building, shipment.sinceUs));

@@ -27,10 +27,10 @@ public final class Program {
     /** What to try at once if a trial's lines can be met. Unless that is a trial too, it keeps the values that were found. */
     final @Nullable Program sequel;
 
-    /** Of an {@code else}: whether other values of its trial could let its own lines be met. */
+    /** Whether this is an {@code else} whose lines could be met with other values of its trial. */
     boolean dependsOnChoices;
 
-    /** Of a trial whose values are not kept: the same question with its last building's lines first, if that order is as good. */
+    /** The same trial with its last building's lines first. Null unless its values are not kept and that order is as good. */
     @Nullable
     Program turned;
 
@@ -40,7 +40,7 @@ public final class Program {
     long siteVersion;
     SiteMap sites = SiteMap.FLAT;
 
-    /** Whether it binds its lines at other sites too, and sends no parcel. */
+    /** Whether the transaction binds its lines at other sites too, and sends no parcel. */
     boolean acrossSites;
 
     /** Whether it is refused an actuator that cannot vote. A rule is checked for that with its site. */
@@ -77,7 +77,7 @@ public final class Program {
         return new Program(when, rule.actions(), trials, false, null).acrossSites(rule.acrossSites());
     }
 
-    /** It holds for the courses that this one leads to as well. */
+    /** Sets whether lines are bound at other sites, for this course and all that it leads to. */
     public Program acrossSites(boolean across) {
         if (across != acrossSites) {
             acrossSites = across;

@@ -114,7 +114,7 @@ final class Refutation {
                 .map(line -> ((Line.Seek) line).bag());
     }
 
-    /** Of the text in its values. */
+    /** The length of all the text in the refutation's values. */
     long chars() {
         return parts.values().stream()
                 .flatMap(part -> Stream.concat(part.given.values().stream(), part.found.values().stream()))

@@ -374,7 +374,10 @@ final class Round {
         proceed();
     }
 
-    /** Without devices, each choice that fails gets as far as the late steps. */
+    /**
+     * Whether the round only tests a choice of tuples, and must not commit. Without devices, each choice that fails gets
+     * as far as the late steps.
+     */
     private boolean onlyTriesItsChoices() {
         return script.width() == 0 && transaction.backtracking.hasManyAndNoSolution();
     }

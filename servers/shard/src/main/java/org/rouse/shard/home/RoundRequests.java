@@ -27,7 +27,10 @@ final class RoundRequests {
     /** What the shards have to check again before the commit. It is known once the early steps are bound. */
     private List<Refutation> refutations = List.of();
 
-    /** Once the shards have checked those, their dead ends do what keeping the bags still did. */
+    /**
+     * Whether requests still ask for the searched bags to be kept still. Once the shards have checked the failed rounds,
+     * their dead ends do that job.
+     */
     private boolean searching = true;
 
     /** The answer to a probe that has the highest finding. */

@@ -12,7 +12,7 @@ import org.rouse.tuples.Value;
 final class RoundValues {
     private List<Binding> bound;
 
-    /** The same, with those that rehearsals have added. Only further rehearsals build on these. */
+    /** The bound values, with those that rehearsals have added. Only further rehearsals build on these. */
     private List<Binding> rehearsed;
 
     RoundValues(Map<String, Value> given) {

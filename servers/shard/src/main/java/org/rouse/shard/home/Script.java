@@ -57,7 +57,7 @@ record Script(
 
     /** Lines that are bound together. Those of {@code when} are never bound again to suit the actions. */
     record Step(String building, List<Line> lines, boolean when) {
-        /** Its bags and variables. */
+        /** The step's bags and variables. */
         Set<String> names() {
             Set<String> names = new HashSet<>();
             for (Line line : lines) {
@@ -178,7 +178,7 @@ record Script(
                 .toList();
     }
 
-    /** With every line bound in the order in which it is written, before the devices are asked. */
+    /** This script with every line bound in the order in which it is written, before the devices are asked. */
     Script asWritten(String home) {
         List<Step> written = new ArrayList<>(steps.subList(0, whenSteps()));
         int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
@@ -202,7 +202,7 @@ record Script(
                 .toList();
     }
 
-    /** This step, and before it all of its kind that such a chain joins to it. */
+    /** The given step, and the earlier steps of its kind that a chain of shared bags or variables joins to it. */
     List<Integer> linkedTo(int stuck) {
         Map<String, List<Integer>> byName = new HashMap<>();
         for (int index = 0; index < steps.size(); index++) {
@@ -287,7 +287,7 @@ record Script(
         return showsAll(step, rehearsal, steps.size(), Line.Put::claims);
     }
 
-    /** The same for all that may command a device, which no late step does. */
+    /** Whether a request for this step shows its shard every line that may command a device, which no late step does. */
     boolean showsAllCommands(int step, boolean rehearsal) {
         return showsAll(step, rehearsal, early, put -> true);
     }
@@ -355,7 +355,7 @@ record Script(
                         .toList();
     }
 
-    /** With the home's own late step in its place among the others, in an order that all homes share. */
+    /** This script with the home's own late step in its place among the others, in an order that all homes share. */
     Script inOrderOfNames() {
         List<Step> ordered = new ArrayList<>(steps);
         ordered.add(placeByName(), ordered.remove(steps.size() - 1));

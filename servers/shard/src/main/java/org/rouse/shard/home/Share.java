@@ -24,7 +24,7 @@ final class Share {
     /** The index of the step that the request binds, or -1. */
     int step = -1;
 
-    /** The same for the request that was sent with it, to be carried out first. */
+    /** The index of the step that the first of two joined requests binds, or -1. */
     int firstStep = -1;
 
     Progress progress = Progress.getDefaultInstance();
@@ -35,13 +35,13 @@ final class Share {
     boolean awaited;
     boolean holds;
 
-    /** Whether it has sensors whose values go to actuators. */
+    /** Whether the branch has sensors whose values go to actuators. */
     boolean pins;
 
     /** Whether a sensor has vouched for a newer value since its lines were bound. */
     boolean outdated;
 
-    /** Whether it has been sent the failed rounds that this one rests on. */
+    /** Whether the branch has been sent the failed rounds that this round rests on. */
     boolean rechecks;
 
     private final Home home;
@@ -84,17 +84,17 @@ final class Share {
                 + home.tenure.suspensions().lostSinceUs(requestedUs);
     }
 
-    /** Its shard would say so, but may not be heard in time. */
+    /** Whether an event that the branch reads may have expired by now. Its shard would say so, but may not be heard in time. */
     boolean mayHaveAnExpiredEvent() {
         return progress.hasEventsLastUs() && answerAgeUs() >= progress.getEventsLastUs();
     }
 
-    /** At most. The request arrived after it left, so this needs no two clocks to agree. */
+    /** The greatest age that the last answer can have. The request arrived after it left, so this needs no two clocks to agree. */
     private long answerAgeUs() {
         return home.tenure.steadyUs() - requestedUs - progress.getTookUs();
     }
 
-    /** Whether this speaks of the first of two requests that are outstanding together. */
+    /** Whether the news is of the first of two requests that are outstanding together. */
     boolean isOnFirst(Progress news) {
         return awaited
                 && request.hasFirst()
@@ -130,7 +130,7 @@ final class Share {
         }
     }
 
-    /** False if the shard has been silent for too long. */
+    /** Sends the request again if its answer is late. Returns false if the shard has been silent for too long. */
     boolean repeatIfUnanswered() {
         long nowUs = home.tenure.steadyUs();
         if (!awaited || isHome() || nowUs - REPEAT_AFTER_US < sentUs) {

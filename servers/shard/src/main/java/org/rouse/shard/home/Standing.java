@@ -32,7 +32,7 @@ final class Standing {
         }
     }
 
-    /** Only news of the device that it waits for is worth a head start. */
+    /** Ranks the transaction for its next look. Only news of the device that it waits for is worth a head start. */
     void lookAgain(long wallUs, boolean deviceIsBack) {
         lacksHeadStart = !deviceIsBack;
         rank = deviceIsBack

@@ -32,10 +32,10 @@ public record Work(
 
     /** The rule or client that started a transaction. */
     public interface Owner {
-        /** Its early lines are bound, or have been let go again. */
+        /** Hears that the transaction's early lines are bound, or have been let go again. */
         default void bindingChanged() {}
 
-        /** Whether it follows a state, so that a later firing does the work of those that were left out. */
+        /** Whether the owner is a rule that follows a state, so that a later firing does the work of those that were left out. */
         default boolean isOnReadings() {
             return false;
         }
@@ -45,12 +45,12 @@ public record Work(
             return OptionalInt.empty();
         }
 
-        /** False if a change of leader may have cut that count short. */
+        /** Whether {@link #cascade} can be trusted. A change of leader may have cut it short. */
         default boolean isCountWhole() {
             return true;
         }
 
-        /** Its cause for the batteries, if it is a rule. An edit makes another, which the old one's failures do not hold back. */
+        /** The cause to which a rule's use of batteries is charged. An edit makes another, which the old one's failures do not hold back. */
         default OptionalInt cause() {
             return OptionalInt.empty();
         }
@@ -60,7 +60,7 @@ public record Work(
             return cause;
         }
 
-        /** Its commit's outcome, with any doubt that it is the first of its match. */
+        /** The commit's outcome, with any doubt that it is the first of its match. */
         default Decision.Builder withDoubt(Decision.Builder commit) {
             return commit;
         }
@@ -70,7 +70,7 @@ public record Work(
             return null;
         }
 
-        /** Of a follow-up: the {@code safety} rule whose commit it follows. */
+        /** The {@code safety} rule whose commit this work follows up, if there is one. */
         default Optional<String> actsFor() {
             return Optional.empty();
         }
@@ -78,17 +78,17 @@ public record Work(
         /** A hold or an interlock has stopped one of its rounds. */
         default void keptWaiting() {}
 
-        /** Of a rule: what holds have done to its matches, in this attempt or in earlier ones. */
+        /** What holds have done to a rule's matches, in this attempt or in earlier ones. */
         default @Nullable HeldUp heldUp() {
             return null;
         }
 
-        /** Whether it may change what a derived bag shows. */
+        /** Whether the work may change what a derived bag shows. */
         default boolean derives() {
             return false;
         }
 
-        /** Whether it ranks as older than any other. That is only for rare work that needs no device. */
+        /** Whether the work ranks as older than any other. That is only for rare work that needs no device. */
         default boolean ranksFirst() {
             return false;
         }
@@ -98,7 +98,7 @@ public record Work(
             return true;
         }
 
-        /** Its decision has been recorded, though not yet committed. It is null if there was nothing to record. */
+        /** Hears that the decision has been recorded, though not yet committed. It is null if there was nothing to record. */
         void ended(HomeTransaction transaction, @Nullable Decision decision);
     }
 

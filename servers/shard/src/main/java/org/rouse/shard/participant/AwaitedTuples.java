@@ -29,7 +29,7 @@ final class AwaitedTuples {
     /** Long enough for both visits, at a round trip of 100 ms. */
     private static final long KEPT_US = 500_000;
 
-    /** These two bound what waiters add to the work of each take. */
+    /** A bound on what waiters add to the work of each take, as is the next constant. */
     private static final int MOST_WAITERS_ON_A_BAG = 16;
 
     private static final int MOST_TUPLES_TRIED = 200;
@@ -44,7 +44,7 @@ final class AwaitedTuples {
         long untilUs;
         boolean keeps;
 
-        /** Of the look that found its lines met. */
+        /** The rank of the look that found the waiter's lines met. */
         @Nullable
         Rank foundAt;
 

@@ -19,17 +19,17 @@ final class BagClaim {
 
     final List<Effect> effects = new ArrayList<>();
 
-    /** In a store bag. It may have these and no effects. */
+    /** Where searches of this store bag had to turn back. A claim may have these and no effects. */
     final List<DeadEnd> deadEnds = new ArrayList<>(0);
 
     /** Readings that came after binding and still fit. The vote says which of them the device read. */
     final List<Entry> laterReadings = new ArrayList<>();
 
-    /** Null in a store bag, and for a reader until it is sealed. */
+    /** The device's part that serves this claim. Null in a store bag, and for a reader until it is sealed. */
     @Nullable
     NumberedPart part;
 
-    /** Until it is sealed the branch may add effects, so nobody else may bind in this bag, unless this is a reader. */
+    /** Whether the branch will add no more effects. Until then nobody else may bind in this bag, unless this claim is a reader. */
     boolean sealed;
 
     /** Later parts may have left its device no room for it, so nobody else may bind in this bag until it votes. */
@@ -37,19 +37,19 @@ final class BagClaim {
 
     boolean writes;
 
-    /** Whether it makes or ends a hold. Later commands to its device are judged by the holds that it leaves. */
+    /** Whether the claim makes or ends a hold. Later commands to its device are judged by the holds that it leaves. */
     boolean movesHolds;
 
-    /** Whether it promises its device something after {@code then}. Nobody chains on that. */
+    /** Whether the claim promises its device something after {@code then}. Nobody chains on that. */
     boolean defers;
 
-    /** Whether its vote vouches for the room, and so grows stale. */
+    /** Whether the claim's vote vouches for the room, and so grows stale. */
     boolean senses;
 
     /** A reader only looks at sensors. No transaction changes those, so it conflicts with nobody, and can share a vote. */
     boolean reader;
 
-    /** Whether its device took a lock for this claim, and not only for another that it joined. */
+    /** Whether the device took a lock for this claim, and not only for another that it joined. */
     boolean paid;
 
     /** What the parts that it has paid for, and has moved on from, have cost the device. That is waste too, if the round fails. */
@@ -81,7 +81,7 @@ final class BagClaim {
                 || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);
     }
 
-    /** Whether its device is to keep the very readings that it votes on, since their values go to actuators. */
+    /** Whether the device is to keep the very readings that it votes on, since their values go to actuators. */
     boolean pins() {
         for (Effect.Read read : branch.pins.values()) {
             if (read.bag().equals(bag)) {
@@ -98,7 +98,7 @@ final class BagClaim {
                 : effect);
     }
 
-    /** What it now has for a read as that was bound. */
+    /** The claim's newest reading of the point that this read was bound to. */
     Entry readingFor(Effect.Read bound) {
         return effects.stream()
                 .filter(effect -> effect instanceof Effect.Read read && isOfPoint(read, bound.entry()))
@@ -170,7 +170,7 @@ final class BagClaim {
         return !deadEnds.isEmpty() && deadEnds.stream().anyMatch(end -> end.isOpenedBy(later));
     }
 
-    /** Whether it puts the tuple that a later effect finds, or removes one that a later {@code none} would find. */
+    /** Whether the claim puts the tuple that a later effect finds, or removes one that a later {@code none} would find. */
     boolean makesPossible(Effect later) {
         for (Effect earlier : effects) {
             boolean replaces = earlier instanceof Effect.Put put && put.replaces();

@@ -40,7 +40,7 @@ final class BagClaims {
         this.tenure = tenure;
     }
 
-    /** Those that a later branch may conflict with. */
+    /** The claims on the bag that a later branch may conflict with. */
     List<BagClaim> on(String bag) {
         return held(bag).ordered;
     }
@@ -149,7 +149,7 @@ final class BagClaims {
         return branch;
     }
 
-    /** Its part stays until it is removed too. */
+    /** Removes the claim, but not its part. */
     void remove(BagClaim claim) {
         Held held = held(claim.bag);
         (claim.reader ? held.readers : held.ordered).remove(claim);

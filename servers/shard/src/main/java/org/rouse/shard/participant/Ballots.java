@@ -96,7 +96,7 @@ final class Ballots {
         tenure.log().afterCommit(() -> tenure.agenda().soon(() -> vote(part.device, vote)));
     }
 
-    /** For a number that the log has given out and no branch holds. */
+    /** Tells the device the outcome of a number that the log has given out and no branch holds. */
     void tellOutcome(DeviceSpec device, long number) {
         PendingPart pending = tenure.state().device(device.getName()).pending().get(number);
         if (pending != null) {
@@ -385,7 +385,7 @@ final class Ballots {
         return false;
     }
 
-    /** Before the device has said ok nothing was vouched for, and the lines can simply be bound again. */
+    /** Stops the claim's branch. If the device had yet to say ok, nothing was vouched for, and the lines can simply be bound again. */
     private void withdraw(BagClaim claim, String why) {
         Progress.Status status = claim.hasVoted() ? Progress.Status.FAILED : Progress.Status.LOST;
         listener.stop(claim.branch, claim.branch.stop(status, Reason.NOK, claim.bag, why));

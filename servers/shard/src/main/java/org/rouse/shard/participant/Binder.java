@@ -141,7 +141,7 @@ final class Binder {
         return new Bound(effects, solution.bindings(), deadEnds, passed);
     }
 
-    /** On a device every write is ordered after every claim already. */
+    /** The dead ends in store bags. On a device every write is ordered after every claim already. */
     private List<DeadEnd> inStores(DeadEnds met) {
         List<DeadEnd> ends = met.all();
         ends.removeIf(end -> !tenure.plan().stores().contains(end.bag()));

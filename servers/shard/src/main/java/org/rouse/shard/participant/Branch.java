@@ -48,7 +48,7 @@ final class Branch {
     /** The undecided branches that this one was bound on top of. Each ranks before it or waits only for votes, so they form no cycle. */
     final Set<Branch> predecessors = new LinkedHashSet<>();
 
-    /** Those of them whose effects it has seen. It only has to come after the others, and can do without them. */
+    /** The predecessors whose effects this branch has seen. It only has to come after the others, and can do without them. */
     final Set<Branch> restsOn = new HashSet<>();
 
     final Set<Branch> successors = new LinkedHashSet<>();
@@ -71,15 +71,15 @@ final class Branch {
     long timeUs;
     /** The reads whose values go to actuators, as they were bound, by variable. */
     final Map<String, Effect.Read> pins = new LinkedHashMap<>(0);
-    /** Its home has been told what the sensors vouched for, and builds on it until it asks again. */
+    /** Whether the home has been told what the sensors vouched for. It builds on that until it asks again. */
     boolean toldPins;
 
     final SentCommands commands = new SentCommands();
 
-    /** It may commit only because no hold masks its commands. */
+    /** Whether the branch may commit only because no hold masks its commands. */
     boolean tied;
 
-    /** If a hold has kept it waiting: when it began, on this shard's steady clock. */
+    /** When the transaction began, on this shard's steady clock, if a hold has kept it waiting. */
     long heldUpSinceUs = Long.MAX_VALUE;
 
     /** The interlocks that would have stopped it, if its rule were not exempt. */
@@ -87,7 +87,7 @@ final class Branch {
 
     boolean reachedGoal;
 
-    /** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */
+    /** Whether the branch and all its predecessors will bind nothing more, so that waiting for it can close no cycle. */
     boolean waitsOnlyForVotes;
 
     boolean prepared;
@@ -98,17 +98,17 @@ final class Branch {
     /** How many facts that its next answer would rest on are not committed: its promises, and the aborts of those before it. */
     int unloggedFacts;
 
-    /** It has had its turn at long searches, and keeps it for its later lines. */
+    /** Whether the branch has had its turn at long searches, which it keeps for its later lines. */
     boolean searchesLong;
-    /** Set once the branch is of no more use. A prepared one keeps its claims until its home concludes it. */
+    /** Why the branch has stopped, or null while it runs. A prepared one keeps its claims until its home concludes it. */
     @Nullable
     Progress end;
 
-    /** From the word of its commit, if rules must see that together with other buildings' shares. */
+    /** The whole commit, as its home has told of it, if rules must see this share together with other buildings' shares. */
     @Nullable
     SpreadCommit spread;
 
-    /** From the first word of its commit: when its home decided that, on this shard's steady clock. */
+    /** When the home decided the commit, on this shard's steady clock. Only the first word of the commit has it. */
     @Nullable
     Long decidedUs;
 
@@ -128,17 +128,17 @@ final class Branch {
     long admittedUs;
 
     long convoySinceUs;
-    /** Its last lines are bound, after its votes. */
+    /** Whether the branch's last lines are bound, after its votes. */
     boolean boundLate;
-    /** It has lost patience, and made a younger branch give way. */
+    /** Whether the branch has lost patience, and made a younger one give way. */
     boolean hasDisplaced;
 
-    /** It is queued behind a transaction that begins one round straight after another. */
+    /** Whether the branch is queued behind a transaction that begins one round straight after another. */
     boolean behindASearch;
 
     Loop.@Nullable Timer patience;
 
-    /** Those of its commit, once its home has told of that. */
+    /** The timings of the commit's stages, once the home has told of it. */
     List<Timing> timings = List.of();
 
     Branch(TxnId txn, int round, long token, long rankUs, Urgency urgency) {
@@ -192,7 +192,7 @@ final class Branch {
         return done;
     }
 
-    /** It must not say that it is prepared until all that has been recorded so far is committed. */
+    /** Keeps the branch from saying that it is prepared until all that has been recorded so far is committed. */
     void awaitLog(Proposals log) {
         unloggedFacts++;
         log.afterCommit(() -> unloggedFacts--);
@@ -224,8 +224,8 @@ final class Branch {
     }
 
     /**
-     * If so, the feed does not have its match yet. Its home would mark as fired the match that its copies still show, see that end,
-     * and fire again for this one.
+     * Whether the earlier branch makes this one's match, which the feed then does not have yet. The home would mark as
+     * fired the match that its copies still show, see that end, and fire again for this one.
      */
     private boolean owesItsMatchTo(Branch earlier) {
         for (String bag : request.getWatchedList()) {
@@ -260,7 +260,7 @@ final class Branch {
         return true;
     }
 
-    /** Of its oldest vote that vouches for the room. */
+    /** The age of the branch's oldest vote that vouches for the room. */
     long voteAgeUs(Tenure tenure) {
         long ageUs = 0;
         for (BagClaim claim : claims.values()) {
@@ -305,7 +305,10 @@ final class Branch {
         return stop(Progress.Status.FAILED, reason, bag, detail);
     }
 
-    /** Once may be bad luck, but further rounds would only drain the batteries. */
+    /**
+     * The stop for a reading that changed while the devices voted. Once may be bad luck, but further rounds would only
+     * drain the batteries.
+     */
     Progress outpaced(String bag) {
         String why =
                 "a reading that it sends on changed while the devices voted, and this part cannot take the new one;"
@@ -313,7 +316,7 @@ final class Branch {
         return round > 1 ? failed(Reason.NOK, bag, why) : lost(bag, why);
     }
 
-    /** What it is waiting for. */
+    /** What the branch is waiting for. */
     Progress working() {
         for (BagClaim claim : claims.values()) {
             if (claim.awaitsVote()) {
@@ -359,7 +362,7 @@ final class Branch {
         return takes;
     }
 
-    /** For the decision, which vouches for each pattern. So a {@code none} whose own is too wide goes without. */
+    /** The branch's ops for the decision, which vouches for each pattern. So a {@code none} whose own is too wide goes without. */
     List<Op> ops() {
         return ops(effect -> effect instanceof Effect.Absent absent && !absent.exact()
                 ? new Effect.Absent(absent.bag(), new Pattern(List.of()))

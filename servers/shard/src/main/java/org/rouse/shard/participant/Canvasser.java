@@ -129,7 +129,7 @@ final class Canvasser {
         ask(branch, readers, false);
     }
 
-    /** True if a reader has moved, perhaps to a part whose vote is in. */
+    /** Asks again for the votes that are growing old. Returns true if a reader has moved, perhaps to a part whose vote is in. */
     private boolean refresh(Branch branch, int sensors) {
         List<BagClaim> moving = new ArrayList<>(0);
         Map<String, Integer> asked = new HashMap<>();

@@ -16,7 +16,7 @@ final class ChainLimits {
 
     private static final int SHORTEST = 2;
 
-    /** Only those below the longest. */
+    /** The limit of each bag whose chains are kept shorter than the longest. */
     private final Map<String, Integer> limits = new HashMap<>();
 
     int of(String bag) {

@@ -29,7 +29,10 @@ final class Convoys {
         this.claims = claims;
     }
 
-    /** It could not be decided before the holder has ended anyway, and chained to it would cut the convoy short. */
+    /**
+     * Whether the branch queues behind this claim instead of chaining on it. It could not be decided before the holder has
+     * ended anyway, and chaining would cut the convoy short.
+     */
     boolean waitsFor(Branch branch, BagClaim held) {
         return branch.wantsVotes() && isInConvoy(held) && !sharesHome(branch, held.branch);
     }

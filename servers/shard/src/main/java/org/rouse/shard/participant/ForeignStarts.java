@@ -34,7 +34,7 @@ public final class ForeignStarts {
     private final Map<TxnId, Waiting> waiting = new LinkedHashMap<>();
 
     private static final class Waiting {
-        /** Only the first word says what set the commit off. */
+        /** The first word of the commit, which alone says what set it off. */
         final Conclusion first;
 
         int slowAnswers;

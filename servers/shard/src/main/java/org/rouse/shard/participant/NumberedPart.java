@@ -55,7 +55,7 @@ final class NumberedPart {
     /** Whether further readers may use its vote. */
     boolean open;
 
-    /** Whether it outlasts its readers, because more are likely to come. */
+    /** Whether the part outlasts its readers, because more are likely to come. */
     boolean kept;
 
     /** Whether a prepare need not wait for the log. One that ends an offer must: a decision may rest on that offer. */
@@ -67,7 +67,7 @@ final class NumberedPart {
     /** Whether the device has been heard to hold this number, which a round has reserved and may never ask for. */
     boolean taken;
 
-    /** Whether that lock was taken at a call. The part's own prepare leaves such a lock standing. */
+    /** Whether the offered lock was taken at a call. The part's own prepare leaves such a lock standing. */
     boolean ready;
 
     /** An {@code ok} that counts once the log has the samples that came before it. */
@@ -120,7 +120,7 @@ final class NumberedPart {
         lastSkipped = last;
     }
 
-    /** It is also true of a logged sample between two summaries. */
+    /** Whether the log may have only a summary of this sample. It is also true of a logged sample between two summaries. */
     boolean mayHaveSkipped(long sample) {
         return firstSkipped <= sample && sample <= lastSkipped;
     }
@@ -141,7 +141,7 @@ final class NumberedPart {
         return voted;
     }
 
-    /** It stays true while an offer is asked for again. */
+    /** Whether the device has ever voted on this part. It stays true while an offer is asked for again. */
     boolean hasAnswered() {
         return answered;
     }
@@ -160,12 +160,12 @@ final class NumberedPart {
         return vouchedUs;
     }
 
-    /** The older of what the two clocks say. */
+    /** The vote's age, by whichever of the steady clock and the wall clock makes it older. */
     long voteAgeUs(Tenure tenure) {
         return tenure.steadyUs() - vouchedUs + tenure.suspensions().lostSinceUs(vouchedUs);
     }
 
-    /** If so, any new reading breaks the lock, and it is as good as a pin. */
+    /** Whether the lock is on exact values. Any new reading then breaks it, and it is as good as a pin. */
     boolean locksTheVeryReadings() {
         return effects.stream().allMatch(effect -> effect.equals(exact(effect)));
     }

@@ -46,7 +46,7 @@ final class Offers {
     private final Ballots ballots;
     private final Map<Key, Unused> unused = new HashMap<>();
 
-    /** Those of them whose firings wait for their turns in a cell. */
+    /** The unused offers whose firings wait for their turns in a cell. */
     private final Set<Key> awaitingTurns = new HashSet<>();
 
     private record Key(String device, long number) {}

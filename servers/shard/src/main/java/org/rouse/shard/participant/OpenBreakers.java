@@ -19,7 +19,7 @@ final class OpenBreakers {
 
     private OpenBreakers() {}
 
-    /** Null if the branch may go on. What an earlier commit has promised always may. */
+    /** Why an open breaker stops the branch, or null if it may go on. What an earlier commit has promised always may. */
     static @Nullable Progress objection(Rations rations, Branch branch, Collection<DeviceSpec> devices) {
         for (DeviceSpec device : devices) {
             if (branch.request.getFollowUp() || !rations.needsAProbe(device, branch.spender())) {

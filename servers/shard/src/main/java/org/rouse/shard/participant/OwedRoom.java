@@ -22,10 +22,10 @@ import org.rouse.wire.ValueCodec;
  * first stage, and any other is released at the commit. So the shard counts what is owed as if it were there already.
  */
 final class OwedRoom {
-    /** At most, beside its value: a verb and a point, and a hold's level, owner and time. */
+    /** The most bytes of an op beside its value: a verb and a point, and a hold's level, owner and time. */
     private static final int OP_BYTES = 12;
 
-    /** At most, for an op that has a condition and no value. */
+    /** The most bytes of an op that has a condition and no value. */
     private static final int TEST_BYTES = 64;
 
     private final Tenure tenure;

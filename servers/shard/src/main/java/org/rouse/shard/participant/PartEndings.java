@@ -26,7 +26,7 @@ final class PartEndings {
         this.sharing = sharing;
     }
 
-    /** Comes before the branch's parts {@link #end}. */
+    /** Charges the branch's round to its devices' rations. It must come before the branch's parts {@link #end}. */
     void charge(Branch branch, boolean commit) {
         culprits.ending(branch, commit);
         for (BagClaim claim : branch.claims.values()) {

@@ -141,7 +141,7 @@ public final class Participant {
         }
     }
 
-    /** For another shard, whose request has its lines as text. */
+    /** Carries out another shard's request, which has its lines as text. */
     public void advance(Advance request) {
         Advance first = request.hasFirst() ? request.getFirst() : request;
         tenure.agenda()
@@ -452,7 +452,10 @@ public final class Participant {
             checkGoal(claim.branch);
         }
 
-        /** Once its home has been told that it is prepared, the branch may have committed on the vote that it had. */
+        /**
+         * Moves a reader to a new part, or stops its branch. Once the home has been told that the branch is prepared, it
+         * may have committed on the old vote.
+         */
         @Override
         public void needsAnotherPart(BagClaim reader) {
             Branch branch = reader.branch;

@@ -56,7 +56,7 @@ final class PassedTuples {
         return holders;
     }
 
-    /** In the order of their claims. {@code chosen} has the variables of the lines above. */
+    /** The claims whose tuples the line has passed over, in their order. {@code chosen} has the variables of the lines above. */
     private List<BagClaim> passedBy(Branch branch, Line.Seek seek, Entry found, Set<String> chosen) {
         Map<String, Value> given = Bindings.read(branch.request.getBindingsList());
         Pattern pattern = new Pattern(seek.fields().stream()
@@ -99,7 +99,10 @@ final class PassedTuples {
         return List.copyOf(held.values());
     }
 
-    /** From the first that is held up to the one found. Then it makes no difference which of them a line takes. */
+    /**
+     * Whether all tuples are equal, from the first that is held up to the one found. Then it makes no difference which of
+     * them a line takes.
+     */
     private boolean areAllAlike(String bag, Set<Long> held, Entry found, List<Effect> puts) {
         Iterator<Entry> all =
                 find(bag, new Pattern(Collections.nCopies(found.tuple().size(), Condition.ANY)), puts);

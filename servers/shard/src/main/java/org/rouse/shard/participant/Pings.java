@@ -27,7 +27,7 @@ final class Pings {
 
     private final Map<String, Ping> byDevice = new HashMap<>();
 
-    /** Only a prompt answer from after {@code sinceUs} counts. */
+    /** Looks at the device's last ping. Only a prompt answer from after {@code sinceUs} counts. */
     Result test(DeviceSpec device, long sinceUs, long nowUs) {
         Ping last = byDevice.get(device.getName());
         int slow = 0;

@@ -23,7 +23,7 @@ import org.rouse.shard.state.Ops;
  * passes a promise or a line of lower priority. One that finds somebody who has been passed before gives them a moment.
  */
 final class Promises {
-    /** With the time to look again, this stays inside the 30 s that bound a lock. */
+    /** The longest that a promised point is kept from others. With the time to look again, it stays inside the 30 s that bound a lock. */
     private static final long KEPT_US = 25_000_000;
     /** A waiting transaction looks again at least once a second. One of another shard may end unheard. */
     private static final long PLACE_IN_LINE_US = 1_200_000;
@@ -98,7 +98,7 @@ final class Promises {
         return null;
     }
 
-    /** Its turn has come, but it has first to meet a device that listens only in its windows. */
+    /** Keeps the place of a branch whose turn has come, but which has first to meet a device that listens only in its windows. */
     void keepPlace(Branch branch) {
         line.computeIfPresent(Claimant.of(branch), (any, waiter) -> waiter.until(tenure.steadyUs() + PLACE_IN_LINE_US));
     }
@@ -143,7 +143,10 @@ final class Promises {
                 .anyMatch(ahead -> ahead.sharesPoint(waiter) && !passes(waiter, ahead.urgency));
     }
 
-    /** Or a safety rule that fires without pause would keep its point from all others for ever. */
+    /**
+     * Whether a waiter that could pass the others lets them go first. Otherwise a safety rule that fires without pause
+     * would keep its point from them for ever.
+     */
     private boolean givesWay(TxnId txn, Waiter waiter) {
         boolean passedBefore = false;
         for (Map.Entry<Claimant, Waiter> other : line.entrySet()) {

@@ -96,7 +96,7 @@ final class Reach {
         return wait == null ? null : wait.build();
     }
 
-    /** True if the device could not vote now. */
+    /** Seeks the device if it could not vote now, and returns whether that is so. */
     boolean seekIfAbsent(DeviceSpec device, Urgency urgency) {
         boolean absent = absence(device) != null;
         if (absent) {
@@ -106,7 +106,7 @@ final class Reach {
         return absent;
     }
 
-    /** Whether it has answered a ping promptly since then. One without a wake-up receiver cannot be timed, and passes. */
+    /** Whether the device has answered a ping promptly since this time. One without a wake-up receiver cannot be timed, and passes. */
     boolean answersPromptly(DeviceSpec device, Urgency urgency, long sinceUs) {
         Pings.Result result = device.getOnDemand() && !Wiring.isWired(device)
                 ? pings.test(device, sinceUs, tenure.steadyUs())

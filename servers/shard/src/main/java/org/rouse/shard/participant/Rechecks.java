@@ -40,7 +40,7 @@ final class Rechecks {
         this.claims = claims;
     }
 
-    /** Null if all go as they did. */
+    /** Plays the transaction's failed rounds again, and returns why the branch must stop, or null if all go as they did. */
     @Nullable
     Progress objection(Branch branch, DeadEnds deadEnds) {
         if (branch.request.getFailed().getRoundsCount() == 0) {

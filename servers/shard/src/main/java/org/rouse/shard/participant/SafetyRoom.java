@@ -23,7 +23,7 @@ record SafetyRoom(int releases, int lesserBytes, int safetyBytes) {
     /** A verb and a point, a level and an owner. */
     private static final int RELEASE_BYTES = 6;
 
-    /** For the commands of a {@code safety} part: 16 small numbers, or five strings of the greatest length. */
+    /** The room kept for the commands of a {@code safety} part: 16 small numbers, or five strings of the greatest length. */
     private static final int KEPT_BYTES = 768;
 
     static SafetyRoom of(OutputHolds holds) {

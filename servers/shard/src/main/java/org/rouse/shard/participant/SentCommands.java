@@ -36,7 +36,7 @@ final class SentCommands {
         return Fittings.hasRevision(tenure.state(), device, Nameplate.TAKES_NEWER_VALUES);
     }
 
-    /** These lines have been bound so. */
+    /** Notes which of a step's lines send a sensor's value on, and the values that they were bound with. */
     void bound(List<Line> step, List<String> sent, Map<String, Value> boundWith) {
         for (Line line : sent.isEmpty() ? List.<Line>of() : step) {
             if (line instanceof Line.Put put && !Collections.disjoint(put.variables(), sent)) {
@@ -50,7 +50,7 @@ final class SentCommands {
         return lines.isEmpty();
     }
 
-    /** Whether they are of a kind that can take newer values. */
+    /** Whether all the commands are of a kind that can take newer values. */
     boolean canFollow(Branch branch, Predicate<DeviceSpec> able) {
         return lines.stream().allMatch(line -> {
             BagClaim claim = requireNonNull(branch.claims.get(line.bag()));
@@ -107,7 +107,7 @@ final class SentCommands {
                                 .anyMatch(effect -> !effect.eventual().writes()));
     }
 
-    /** Null if it cannot be worked out. */
+    /** The line's tuple, or null if it cannot be worked out. */
     private static @Nullable Tuple tuple(Line.Put line, Map<String, Value> values) {
         try {
             return new Tuple(

@@ -16,7 +16,7 @@ import org.rouse.shard.leading.Tenure;
  * only so that it ends: {@link Rechecks} still decides whether it was right. A writer waits holding nothing, so there is no cycle.
  */
 final class StilledBags {
-    /** From one round to the next. A transaction of another shard may end unheard. */
+    /** How long a bag is kept still from one round to the next. A transaction of another shard may end unheard. */
     private static final long KEPT_US = 1_000_000;
 
     private final Tenure tenure;
@@ -42,7 +42,10 @@ final class StilledBags {
         }
     }
 
-    /** Its request has been bound, with any dead ends, or has failed. */
+    /**
+     * Frees the branch's bags if its request asks for none to be kept still. That request has just been bound, with any
+     * dead ends, or has failed.
+     */
     void answered(Branch branch) {
         if (branch.request.getStillsCount() == 0) {
             forget(branch.txn);

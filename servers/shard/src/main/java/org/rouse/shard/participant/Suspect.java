@@ -5,19 +5,19 @@ import org.rouse.tuples.Entry;
 
 /** A possible culprit of a failed round, which can be probed by itself. */
 abstract class Suspect {
-    /** With the time to notice it, a rule is then still tried within ten seconds. */
+    /** The longest calm that is asked of a suspect. With the time to notice it, a rule is then still tried within ten seconds. */
     static final long LONGEST_CALM_US = 7_000_000;
 
     private static final long FIRST_CALM_US = 2_000_000;
 
     final Reason reason;
 
-    /** Empty for a gateway or a shard. */
+    /** The bag to blame, which is empty for a gateway or a shard. */
     final String bag;
 
     final String why;
 
-    /** When it last showed a sign of trouble, on the steady clock. */
+    /** When the suspect last showed a sign of trouble, on the steady clock. */
     long signUs = Long.MIN_VALUE / 2;
 
     Suspect(Reason reason, String bag, String why) {
@@ -31,7 +31,7 @@ abstract class Suspect {
         return signUs;
     }
 
-    /** It has recovered after this long without a sign. That doubles with each recovery that has proved false. */
+    /** How long the suspect must show no sign to count as recovered. That doubles with each recovery that has proved false. */
     final long calmUs(int misled) {
         return Math.min(firstCalmUs() << Math.min(misled, 8), LONGEST_CALM_US);
     }
@@ -48,6 +48,6 @@ abstract class Suspect {
     /** Another branch has ended that had its bag. */
     void used(Branch other) {}
 
-    /** Its device has reported a reading. */
+    /** Hears a reading that the suspect's device has reported. */
     void read(Entry reading) {}
 }

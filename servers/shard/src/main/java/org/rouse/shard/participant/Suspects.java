@@ -158,7 +158,7 @@ final class Suspects {
         private final long failedUs = tenure.steadyUs();
         private boolean doubted;
 
-        /** In a round that is too wide for its cell, a vote is late because of the others. */
+        /** Suspects the part's device. In a round that is too wide for its cell, a vote is late because of the others. */
         Device(NumberedPart part, boolean tooWide) {
             super(Reason.UNREACHABLE, part.device.getName(), "the device does not answer in time");
             device = part.device;

@@ -81,7 +81,7 @@ public final class TimedParts {
                 && Fittings.radioVersion(tenure.state(), device) != GatewayLink.VERSION;
     }
 
-    /** Before the log has the acknowledgement, and in the same entry. */
+    /** Judges a timed part's acknowledgement. It must come before the log has that, and in the same entry. */
     void acknowledged(DeviceSpec device, PendingPart part, @Nullable Began began) {
         TimedPart timed = part.getTimed();
         Timing timing = timed.getTiming();
@@ -120,8 +120,8 @@ public final class TimedParts {
     }
 
     /**
-     * Before the log has a boot or a join at this time. The holds of a part that is pending may not have begun, so its device
-     * {@linkplain #reported says} which had.
+     * Notes the holds that a boot or a join at this time has interrupted, before the log has it. The holds of a part that
+     * is pending may not have begun, so its device {@linkplain #reported says} which had.
      */
     void restarted(String device, long atUs, boolean briefOnesGoOn, String how) {
         DeviceState state = tenure.state().device(device);
@@ -136,7 +136,7 @@ public final class TimedParts {
         }
     }
 
-    /** Before the log has a reading, which may say that a hold was in force when the power failed. */
+    /** Looks for a hold that was in force when the power failed, in a reading that the log is about to get. */
     void reported(String device, long atUs, Sample reading) {
         for (Holding hold : tenure.state().device(device).holds()) {
             if (reading.getValue().equals(Protos.data(HoldTerms.interruptionOf(ActuatorHolds.id(hold))))) {

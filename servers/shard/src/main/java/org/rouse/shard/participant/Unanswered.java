@@ -28,7 +28,7 @@ final class Unanswered {
                         nowUs));
     }
 
-    /** True if it had been in doubt. */
+    /** Forgets the device's waits, and returns whether it had been in doubt. */
     boolean forget(String device) {
         boolean doubted = isInDoubt(device);
         byDevice.remove(device);

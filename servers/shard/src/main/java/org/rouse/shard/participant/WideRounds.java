@@ -43,7 +43,7 @@ public final class WideRounds {
         this.cells = cells;
     }
 
-    /** For a branch that is bound, and about to ask its devices. */
+    /** Why a branch that is bound must not ask its devices, or null if it may. */
     @Nullable
     Progress objection(Branch branch) {
         if (branch.claims.size() < FEWEST_DEVICES

@@ -17,7 +17,7 @@ public final class WindowSearches {
 
     WindowSearches() {}
 
-    /** One that has been sought in vain for so long is silent. */
+    /** How long a device may be sought in vain before it counts as silent. */
     public static long longestUs(DeviceSpec device) {
         return 1000L * WINDOWS * device.getWakePeriodMs() + PROBE_LASTS_US;
     }
