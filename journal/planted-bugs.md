@@ -190,4 +190,7 @@ Each had been caught once. Later work then put a second defence in front of its 
 | `edits/test-below-hides-a-fault` | The random lines did not meet the case. | A division above an `if` and a command, written out. |
 | `gateway/clocks-seconds-apart` | A stamp that is not proven to be this gateway's is distrusted anyway. | The clocks in the two gateways' briefings are compared. |
 | `gateway/asked-instead-of-welcomed` | The join is no longer starved, only later: by up to 1.3 s in 80 tries. | The first frame after the join must have the challenge. |
-| `shard/lagging-copy-ends-cascade` | The condition could never be false in `QueueTrigger`, since a queue is at its rule's home. It is deleted there. | The bug is planted in `MatchTrigger`, and the test loses a feed. |
+| `shard/lagging-copy-ends-cascade` | Not traced. | Two tests that lose a feed, one for each kind of trigger, each with a bug of its own. |
+
+**A wrong guess.** The last was first taken for dead code in `QueueTrigger`, on the ground that a rule's home is the building of its first bag, and was deleted. All 684 tests of the shard
+passed, since their fixture places rules so. But `RuleHomes` may place a rule elsewhere, and three simulated cases failed. A surviving bug is no proof that its code is dead.

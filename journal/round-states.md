@@ -15,3 +15,5 @@ The invariants were on in the second run.
 **Invariants** stay on in production, through `Invariants.check`. Its text is a constant, and the leader's handler of internal errors names the transaction. They are checked in the
 leader only, which can step down. One that threw while a fact was being applied would stop every replica at the same entry. Their cost was not measured: all but three are a few
 comparisons, and those three pass once over a branch's claims or a device's undecided parts.
+
+`Round`, `HomeTransaction`, `Devices` and `Hosting` were then split by job. Seeds 301 to 400 had equal records before and after.

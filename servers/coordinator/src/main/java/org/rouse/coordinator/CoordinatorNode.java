@@ -200,7 +200,9 @@ public final class CoordinatorNode implements Coordinator {
         ShardReply.Builder refusal = ShardReply.newBuilder();
         if (hosting.directory().getVersion() == 0) {
             refusal.setUnavailable(STARTING);
-        } else if (!hosting.doubts().mayDeny() || mayLackBuildings() || buildings().contains(building)) {
+        } else if (!hosting.doubts().mayDeny()
+                || mayLackBuildings()
+                || buildings().contains(building)) {
             refusal.setUnavailable("this node knows no building " + Names.quoted(building)
                     + ", but may lack the latest site; ask again, or ask another");
         } else {

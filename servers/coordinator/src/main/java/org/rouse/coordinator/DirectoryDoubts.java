@@ -45,7 +45,9 @@ final class DirectoryDoubts {
 
     /** Whether a newer directory could exist without this node hearing of it. */
     private boolean mayHaveMissedNews() {
-        return isOutOfTouch() || hosting.isAlone() || (hosting.peers().isWaking() && hosting.directory().getCoordinatorsCount() > 1);
+        return isOutOfTouch()
+                || hosting.isAlone()
+                || (hosting.peers().isWaking() && hosting.directory().getCoordinatorsCount() > 1);
     }
 
     boolean mayLackBuildings() {
@@ -70,6 +72,11 @@ final class DirectoryDoubts {
     }
 
     private List<Heartbeat> heardAmong(List<Seat> seats) {
-        return seats.stream().map(Seat::getNode).filter(node -> !node.equals(hosting.self())).map(hosting::heartbeat).filter(Objects::nonNull).toList();
+        return seats.stream()
+                .map(Seat::getNode)
+                .filter(node -> !node.equals(hosting.self()))
+                .map(hosting::heartbeat)
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

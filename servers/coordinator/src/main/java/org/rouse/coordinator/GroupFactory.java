@@ -38,7 +38,15 @@ final class GroupFactory {
     private final Loop loop;
     private final long[] loadByLoop;
 
-    GroupFactory(Hosting hosting, ShardHost shardHost, NodeResources resources, Directory founding, Group.Node shared, WatchedDisk disk, VolumeHost volumes, SplittableRandom random) {
+    GroupFactory(
+            Hosting hosting,
+            ShardHost shardHost,
+            NodeResources resources,
+            Directory founding,
+            Group.Node shared,
+            WatchedDisk disk,
+            VolumeHost volumes,
+            SplittableRandom random) {
         this.hosting = hosting;
         this.shardHost = shardHost;
         this.resources = resources;
@@ -130,5 +138,4 @@ final class GroupFactory {
         loadByLoop[least] += rank == 0 ? LEADER_WEIGHT : rank > 0 ? LEADER_WEIGHT / 5 : 1;
         return resources.loops().get(least);
     }
-
 }

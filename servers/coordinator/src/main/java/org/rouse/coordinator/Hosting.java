@@ -120,7 +120,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost {
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
-        ShardHost shardHost = new NodeShardHost(this, resources, listener, heap, settings.sizes().sharedFileBytes());
+        ShardHost shardHost = new NodeShardHost(
+                this, resources, listener, heap, settings.sizes().sharedFileBytes());
         factory = new GroupFactory(this, shardHost, resources, founding, shared, disk, volumes, random);
         file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
         mark = new DiskMark(disk, loop, listener::fatal);
@@ -291,7 +292,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost {
         List<Placement> placements = Directories.placements(newer);
         List<Group> all = new ArrayList<>();
         for (Placement placement : placements) {
-            all.add(groupsByName.computeIfAbsent(placement.getGroup(), name -> factory.newGroup(placement, placements.size())));
+            all.add(groupsByName.computeIfAbsent(
+                    placement.getGroup(), name -> factory.newGroup(placement, placements.size())));
         }
         // Only now, so that a shard that starts at once finds every other shard's members.
         for (int i = 0; i < all.size(); i++) {

@@ -105,7 +105,9 @@ final class StatusSurvey {
         // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
         // So is a newer directory that is on its way.
         boolean isAboutToChange = redundancy.mayBeChangingLeader()
-                || (!hosting.doubts().isCutOff() && !hosting.isAlone() && hosting.doubts().mayLackBuildings());
+                || (!hosting.doubts().isCutOff()
+                        && !hosting.isAlone()
+                        && hosting.doubts().mayLackBuildings());
         if (isAboutToChange && hosting.loop().nowUs() < dueUs) {
             hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;

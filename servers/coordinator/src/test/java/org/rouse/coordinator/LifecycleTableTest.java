@@ -21,7 +21,8 @@ import org.rouse.shard.proto.StateImage;
 
 /** Whoever stores a new field has to say in {@code lifecycle.txt} what each path of a cluster's life does to it. */
 class LifecycleTableTest {
-    private static final Path TABLE = Path.of("src/test/resources/lifecycle.txt").toAbsolutePath();
+    private static final Path TABLE =
+            Path.of("src/test/resources/lifecycle.txt").toAbsolutePath();
     private static final List<String> PATHS =
             List.of("failover", "snapshot", "pause", "backup", "restore", "rename", "move", "removal", "upgrade");
     private static final List<String> STORED = Stream.of(
@@ -34,7 +35,8 @@ class LifecycleTableTest {
             .flatMap(message -> message.getFields().stream().map(field -> message.getName() + "." + field.getName()))
             .toList();
 
-    private final String table = Files.readString(TABLE).replaceAll("(?m)^#.*\n", "").strip();
+    private final String table =
+            Files.readString(TABLE).replaceAll("(?m)^#.*\n", "").strip();
 
     LifecycleTableTest() throws IOException {}
 
@@ -49,7 +51,8 @@ class LifecycleTableTest {
 
     @Test
     void noRowNamesAFieldThatIsNotStored() {
-        assertThat(listedFields().stream().filter(field -> !STORED.contains(field))).isEmpty();
+        assertThat(listedFields().stream().filter(field -> !STORED.contains(field)))
+                .isEmpty();
     }
 
     @Test
@@ -68,7 +71,8 @@ class LifecycleTableTest {
     @Test
     void everyTestThatACellNamesExists() throws IOException {
         Map<String, Path> sources = testSources();
-        List<MatchResult> named = Pattern.compile("\\| (\\w+)#(\\w+)").matcher(table).results().toList();
+        List<MatchResult> named =
+                Pattern.compile("\\| (\\w+)#(\\w+)").matcher(table).results().toList();
 
         assertThat(named).isNotEmpty();
         for (MatchResult test : named) {
@@ -80,7 +84,9 @@ class LifecycleTableTest {
     }
 
     private List<String> listedFields() {
-        return cells(table, "fields").stream().flatMap(line -> Stream.of(line.split(" +", -1))).toList();
+        return cells(table, "fields").stream()
+                .flatMap(line -> Stream.of(line.split(" +", -1)))
+                .toList();
     }
 
     private static List<String> cells(String rows, String column) {

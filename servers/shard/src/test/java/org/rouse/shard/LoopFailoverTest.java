@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.BuildingPlan;
 
 class LoopFailoverTest {
     private static final String ALONE = "rule r; when; get a/store (?n); do; put a/store (?n + 1); end";
@@ -91,8 +92,22 @@ class LoopFailoverTest {
     /** A feed that is sent again has no count, so the rule has to keep its own until its copy shows the commit. */
     @Test
     void aRuleThatFillsItsOwnQueueInAnotherBuildingStaysThrottledThoughAFeedIsLost() {
+        assertThrottledThoughAFeedIsLost(
+                new TestCampus("rule r; when; rd a/tokens (_); get b/store (?n); do; put b/store (?n + 1); end"));
+    }
+
+    /** The catalog makes a rule's home the building in which it counts, so even its only queue can be a copy. */
+    @Test
+    void aRuleWhoseHomeIsAwayFromTheQueueThatItFillsStaysThrottledThoughAFeedIsLost() {
         TestCampus campus =
-                new TestCampus("rule r; when; rd a/tokens (_); get b/store (?n); do; put b/store (?n + 1); end");
+                new TestCampus("rule follows; when; rd a/store (_); rd b/store (_); do; put a/count (1); end");
+        campus.installWith(BuildingPlan.newBuilder()
+                .addRules("rule r; when; get b/store (?n); do; put a/count (?n); put b/store (?n + 1); end"));
+
+        assertThrottledThoughAFeedIsLost(campus);
+    }
+
+    private static void assertThrottledThoughAFeedIsLost(TestCampus campus) {
         campus.submit("put b/store (0)");
         campus.pass(5_000);
         long before = turns(campus);

@@ -1,11 +1,12 @@
 package org.rouse.shard.home;
 
-import java.util.function.Supplier;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.shard.proto.Progress;
@@ -32,7 +33,11 @@ final class CourseChoice {
     private List<String> sent = List.of();
 
     /** What the transaction does after a round. */
-    enum Next { ROUND, AWAIT_TURN_TO_SEARCH, AWAIT_TUPLES }
+    enum Next {
+        ROUND,
+        AWAIT_TURN_TO_SEARCH,
+        AWAIT_TUPLES
+    }
 
     /** The course of a round that is about to begin, and whether the search starts over with it. */
     record Planned(Program course, boolean afresh) {}
@@ -151,7 +156,12 @@ final class CourseChoice {
         if (course.sequel.trial) {
             return turnTo(course.sequel);
         }
-        backtracking.leave(course, choice.get(), course.sequel.dependsOnChoices ? script.choicesBefore(script.steps().size()) : List.of());
+        backtracking.leave(
+                course,
+                choice.get(),
+                course.sequel.dependsOnChoices
+                        ? script.choicesBefore(script.steps().size())
+                        : List.of());
         found = values;
         nextCourse = course.sequel;
         return Next.ROUND;

@@ -277,7 +277,10 @@ public final class HomeTransaction {
             }
             return;
         }
-        if (why.getStatus() == Progress.Status.UNMET && step >= 0 && !inWhen && (courses.current().trial || !choices.isEmpty())) {
+        if (why.getStatus() == Progress.Status.UNMET
+                && step >= 0
+                && !inWhen
+                && (courses.current().trial || !choices.isEmpty())) {
             backtracking.refuted(requireNonNull(round).refutation(step));
         }
         endRound();
@@ -316,7 +319,8 @@ public final class HomeTransaction {
             case AWAIT_TURN_TO_SEARCH -> awaitTurnToSearch();
             case AWAIT_TUPLES -> {
                 caution.waits();
-                await(RoundWait.forTuples(requireNonNullElse(work.program().script, latest), latest, courses.isOnTheFirst()));
+                await(RoundWait.forTuples(
+                        requireNonNullElse(work.program().script, latest), latest, courses.isOnTheFirst()));
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;

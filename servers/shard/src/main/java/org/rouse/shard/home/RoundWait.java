@@ -59,8 +59,12 @@ final class RoundWait {
         return new Awaited(
                 areOfOneCourse
                         ? first.homeBags()
-                        : Stream.concat(first.homeBags().stream(), latest.homeBags().stream()).distinct().toList(),
-                first.otherBuildings().isEmpty() && latest.otherBuildings().isEmpty() ? POLL_DEVICE_US : POLL_OTHER_SHARD_US);
+                        : Stream.concat(first.homeBags().stream(), latest.homeBags().stream())
+                                .distinct()
+                                .toList(),
+                first.otherBuildings().isEmpty() && latest.otherBuildings().isEmpty()
+                        ? POLL_DEVICE_US
+                        : POLL_OTHER_SHARD_US);
     }
 
     boolean isUnderWay() {

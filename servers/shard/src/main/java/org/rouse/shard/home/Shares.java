@@ -1,7 +1,7 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.state.ShardState;
 import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,6 +11,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.ShardState;
 
 /** The home's view of all the branches of one round, in the order in which it first turned to their shards. */
 final class Shares {

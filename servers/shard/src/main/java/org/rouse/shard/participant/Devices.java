@@ -216,8 +216,7 @@ public final class Devices implements Cells.Listener {
     }
 
     public void tick() {
-        tenure.ticker()
-                .briskIf(expiry.isTiming() || !tenure.state().pending().isEmpty());
+        tenure.ticker().briskIf(expiry.isTiming() || !tenure.state().pending().isEmpty());
         expiry.tick();
         dropEndedHolds();
         backlogs.tick();

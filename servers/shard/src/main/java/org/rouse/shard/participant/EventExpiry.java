@@ -93,5 +93,4 @@ final class EventExpiry {
                                 .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
         tenure.agenda().matchNow();
     }
-
 }
