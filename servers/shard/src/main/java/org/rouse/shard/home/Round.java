@@ -38,9 +38,7 @@ final class Round {
     private final Runnable resume;
     private final int rehearsalsEnd;
     private final int scoutedEnd;
-
-    /** Whether the round goes to {@link RoundState#BINDING_DRY}, and so cannot commit. */
-    private final boolean dry;
+    private final RoundState afterScouting;
 
     /** The buildings that the round has yet to probe. */
     private final Iterator<String> unprobed;
@@ -53,7 +51,7 @@ final class Round {
     private int nextActionRehearsed;
 
     Round(Home home, HomeTransaction transaction, Script script, int number, boolean dry) {
-        this.dry = dry;
+        afterScouting = dry ? RoundState.BINDING_DRY : RoundState.MATCHING;
         this.home = home;
         this.tenure = home.tenure;
         this.transaction = transaction;
@@ -162,7 +160,7 @@ final class Round {
         if (nextScouted < scoutedEnd) {
             requests.scout(shares.open(buildingOf(nextScouted)), nextScouted++);
         } else {
-            enter(dry ? RoundState.BINDING_DRY : RoundState.MATCHING);
+            enter(afterScouting);
         }
     }
 
