@@ -1,12 +1,15 @@
 package org.rouse.checks.planted;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A class, named from below {@code org.rouse}. The first part of that name is its module. */
+/** A class, named from below {@code org.rouse}. The first part of that name is its module, less any hyphens. */
 record JavaClass(String name) {
     private static final List<String> GROUPS =
             List.of("tuple-space", "plumbing", "radio", "equipment", "servers", "testbench", "tools");
@@ -32,8 +35,9 @@ record JavaClass(String name) {
     Path module() {
         String module = name.replaceFirst("\\..*", "");
         return GROUPS.stream()
-                .map(group -> Path.of(group, module))
-                .filter(Files::isDirectory)
+                .flatMap(group -> Stream.of(requireNonNull(new File(group).listFiles(File::isDirectory))))
+                .filter(folder -> folder.getName().replace("-", "").equals(module))
+                .map(File::toPath)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("there is no module named " + module));
     }
