@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.wire.CellSecret;
 
 /**
@@ -41,6 +42,7 @@ public final class Credentials {
     private static final String AUTHORITY = "authority";
     private static final String AUTHORITY_KEY = "ca.key";
     private static final String RADIO_SECRET = "radio.secret";
+    private static final String SESSION = "session";
     private static final String TOKEN = "token";
 
     private final Path folder;
@@ -135,6 +137,20 @@ public final class Credentials {
     /** The token in a client's folder. */
     public static String readToken(Path clientFolder) throws IOException {
         return SecretFiles.read(clientFolder.resolve(TOKEN));
+    }
+
+    /** The secret that 'rouse login' left, if any. */
+    public static @Nullable String readSession(Path clientFolder) throws IOException {
+        Path file = clientFolder.resolve(SESSION);
+        return Files.exists(file) ? SecretFiles.read(file) : null;
+    }
+
+    public static void writeSession(Path clientFolder, String secret) throws IOException {
+        SecretFiles.write(SecretFiles.folder(clientFolder).resolve(SESSION), secret);
+    }
+
+    public static void deleteSession(Path clientFolder) throws IOException {
+        Files.deleteIfExists(clientFolder.resolve(SESSION));
     }
 
     /** The first admin token's secret. */

@@ -59,6 +59,10 @@ public final class NodeCredentials {
         return new NodeCredentials(folder);
     }
 
+    public Path folder() {
+        return folder;
+    }
+
     public Identity identity() {
         return identity;
     }

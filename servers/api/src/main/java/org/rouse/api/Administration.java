@@ -1,24 +1,34 @@
 package org.rouse.api;
 
 import io.vertx.core.buffer.Buffer;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
+import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.Protos;
 import org.rouse.network.Credentials;
+import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
+import org.rouse.rules.TreeScope;
 import org.rouse.site.SiteFiles;
 
 /** Changes to the catalog: the site, tokens and coordinators. The catalog checks the names. */
 final class Administration {
+    private static final Duration LONGEST_TOKEN = Duration.ofDays(3661);
+
     private final Coordinator coordinator;
 
     Administration(Coordinator coordinator) {
@@ -91,17 +101,65 @@ final class Administration {
 
     void createToken(Call call, TokenGrant by) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = call.order(body, List.of("name", "role", "safety"));
-            TokenGrant token = new TokenGrant(
-                    fields.text("name"), fields.choice("role", TokenGrant.Role.VIEWER), fields.truth("safety"));
-            String secret = Credentials.newTokenSecret();
-            call.await(
-                    coordinator.createToken(token, secret, by.name()),
-                    done -> call.reply(201, json -> {
-                        Views.token(json, token);
-                        json.writeStringField("secret", secret);
-                    }));
+            RequestFields fields = call.order(body, List.of("name", "role", "roles", "safety", "expires"));
+            issue(coordinator, call, requested(fields), by.name());
         });
+    }
+
+    static void issue(Coordinator cluster, Call call, TokenGrant token, String by) {
+        String secret = Credentials.newTokenSecret();
+        call.await(
+                cluster.createToken(token, secret, by),
+                done -> call.reply(201, json -> {
+                    Views.token(json, token);
+                    json.writeStringField("secret", secret);
+                }));
+    }
+
+    /** A generated client sends the default of {@code role} beside its {@code roles}, and an empty list beside its {@code role}. */
+    private TokenGrant requested(RequestFields fields) {
+        List<String> written = fields.names("roles").isEmpty()
+                ? List.of(Objects.requireNonNullElse(fields.optionalText("role"), "viewer"))
+                : fields.names("roles");
+        try {
+            List<ScopedRole> roles = written.stream()
+                    .map(ScopedRole::parse)
+                    .map(role -> fields.truth("safety") ? role.withSafety() : role)
+                    .distinct()
+                    .toList();
+            roles.forEach(role -> requireBuildingOf(role.zone()));
+            return new TokenGrant(fields.text("name"), roles, expiry(fields.optionalText("expires")), false);
+        } catch (IllegalArgumentException wrong) {
+            throw Rejection.invalid(String.valueOf(wrong.getMessage()));
+        }
+    }
+
+    private void requireBuildingOf(String zone) {
+        List<String> buildings = coordinator.buildings();
+        if (!buildings.isEmpty() && buildings.stream().noneMatch(new TreeScope(List.of(zone))::overlaps)) {
+            String building = Names.building(zone);
+            throw coordinator.mayLackBuildings()
+                    ? Buildings.mayLackSome(coordinator)
+                    : Rejection.invalid("the site has no building " + Names.quoted(building)
+                            + Names.suggestion(building, buildings));
+        }
+    }
+
+    private static @Nullable Instant expiry(@Nullable String written) {
+        if (written == null) {
+            return null;
+        }
+        try {
+            Instant expires = Instant.parse(written).truncatedTo(ChronoUnit.MILLIS);
+            Instant now = Instant.now();
+            if (!expires.isAfter(now) || expires.isAfter(now.plus(LONGEST_TOKEN))) {
+                throw Rejection.invalid("expires must be within " + LONGEST_TOKEN.toDays() + " days from now, which is "
+                        + now + " here");
+            }
+            return expires;
+        } catch (DateTimeException unreadable) {
+            throw Rejection.invalid("expires is a time such as 2027-01-05T03:00:00Z");
+        }
     }
 
     /** A name is composed when its token is made, but an earlier release may have kept it as it was typed. */

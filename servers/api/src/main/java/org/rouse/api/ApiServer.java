@@ -67,7 +67,7 @@ public final class ApiServer implements AutoCloseable {
                     .setEnabledSecureTransportProtocols(Set.of("TLSv1.2", "TLSv1.3"))
                     .setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManagers()));
         }
-        Routes routes = new Routes(coordinator, limits);
+        Routes routes = new Routes(coordinator, limits, credentials.folder().resolve(SignInSettings.FILE));
         int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
         Vertx vertx = Vertx.builder()
                 .withTransport(new ConnectionLimit(limits.connections()))

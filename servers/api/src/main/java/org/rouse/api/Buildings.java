@@ -67,6 +67,9 @@ final class Buildings {
 
     /** The one that is named, which may be a former one, or else all. */
     static List<String> chosen(Coordinator coordinator, @Nullable String only) {
+        if (only != null && coordinator instanceof ScopedCluster scoped) {
+            scoped.requireSomeOf(only);
+        }
         boolean inDoubt = coordinator.mayLackBuildings();
         List<String> all = all(coordinator);
         if (only != null

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
+import org.rouse.coordinator.TokenGrant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class Call {
     private final ResponseRoom room;
     private RequestRoom.@Nullable Place place;
     private ResponseRoom.@Nullable Lease reserved;
+    private @Nullable TokenGrant token;
     private BooleanSupplier awaited = () -> true;
     private volatile String why = "";
     private boolean answered;
@@ -102,6 +104,15 @@ final class Call {
     /** Empty if no reason was given. Any thread may ask. */
     String why() {
         return why;
+    }
+
+    void admittedWith(TokenGrant admitted) {
+        token = admitted;
+    }
+
+    /** Throws for a route that has admitted nobody. */
+    TokenGrant token() {
+        return Objects.requireNonNull(token);
     }
 
     /** Nothing more is done for it once this is false. */

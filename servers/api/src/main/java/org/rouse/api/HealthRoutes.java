@@ -55,7 +55,7 @@ final class HealthRoutes {
                             json.writeStringField("node", coordinator.name());
                             json.writeBooleanField("rejoined", coordinator.hasRejoined());
                             json.writeBooleanField("cut_off", coordinator.isCutOff());
-                            Views.status(json, status);
+                            Views.status(json, new ScopeFilter(call.token(), coordinator).status(status));
                         })));
     }
 

@@ -31,6 +31,12 @@ import org.rouse.messages.proto.Watch;
  * Outcomes as server-sent events. A building is asked for more only once the client has taken its last page, so a slow reader falls behind in the shard's own window, and is told how many it missed.
  */
 final class OutcomeStream {
+    /** Stands in a page for a decision outside the reader's scope, so that the others keep their numbers. */
+    static final Decision HIDDEN = Decision.getDefaultInstance();
+
+    /** After so many hidden decisions the reader is given its place, or it would fall out of the shard's window while it keeps up. */
+    private static final int HIDDEN_BETWEEN_POSITIONS = 512;
+
     private static final String EVENTS = "text/event-stream";
     private static final String LAST_ID = "last-event-id";
     private static final long TICK_MS = 250;
@@ -161,10 +167,12 @@ final class OutcomeStream {
         return ending || response.closed() || response.ended();
     }
 
-    /** Notices a revoked token, a node that is cut off, a new building, a leader that is back and room that has come free. */
+    /** Notices a revoked or expired token, a node that is cut off, a new building, a leader that is back and room that has come free. */
     private void tick() {
+        List<String> buildings;
         try {
             gate.identify(call.request());
+            buildings = only == null ? Buildings.pastAndPresent(coordinator) : List.of(only);
         } catch (Rejection revoked) {
             end(revoked);
             return;
@@ -176,8 +184,7 @@ final class OutcomeStream {
             end(Rejection.cutOff(coordinator.name()));
             return;
         }
-        (only == null ? Buildings.pastAndPresent(coordinator) : List.of(only))
-                .forEach(building -> ask(building, FEW_BYTES));
+        buildings.forEach(building -> ask(building, FEW_BYTES));
         if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && outflow.isIdle()) {
             outflow.send(new Body().add(":\n\n"), null, () -> {});
         }
@@ -267,7 +274,11 @@ final class OutcomeStream {
         }
         for (Decision decision : decisions.getDecisionsList()) {
             cursors.put(building, after(++cursor, decisions.getEpoch()));
-            event(events, "outcome", json -> Views.decision(json, building, decision));
+            if (!decision.equals(HIDDEN)) {
+                event(events, "outcome", json -> Views.decision(json, building, decision));
+            } else if (cursor % HIDDEN_BETWEEN_POSITIONS == 0) {
+                event(events, "progress", json -> json.writeStringField("building", building));
+            }
         }
         return events;
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.OutOfReachException;
 import org.rouse.coordinator.RevokedException;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
@@ -30,6 +31,11 @@ final class Rejection extends RuntimeException {
 
     static Rejection invalid(String message) {
         return new Rejection(Kind.INVALID, message);
+    }
+
+    static Rejection outOfScope(TokenGrant token, String act) {
+        return new Rejection(
+                Kind.FORBIDDEN, token.name() + " has " + String.join(", ", token.roleTexts()) + ", and may not " + act);
     }
 
     static Rejection cutOff(String node) {

@@ -2,9 +2,11 @@ package org.rouse.api;
 
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
@@ -39,19 +41,43 @@ final class RequestGate {
         return token;
     }
 
-    /** The cluster for a request that has been admitted. Whatever acts on it checks the token again. */
+    /** The cluster for a request that has been admitted, as far as its token reaches. Whatever acts on it checks the token again. */
     Coordinator clusterFor(Call call) {
-        return coordinator
-                .actingFor(secret(call.request()))
-                .forAsLongAs(call.awaited())
-                .because(call::why);
+        TokenGrant token = call.token();
+        BooleanSupplier awaited = call.awaited();
+        // A body may arrive long after the headers that were admitted.
+        return scoped(
+                coordinator
+                        .actingFor(secret(call.request()))
+                        .forAsLongAs(
+                                token.expires() == null ? awaited : () -> !hasExpired(token) && awaited.getAsBoolean())
+                        .because(call::why),
+                call);
+    }
+
+    static Coordinator scoped(Coordinator cluster, Call call) {
+        return call.token().isScoped() ? new ScopedCluster(cluster, call.token(), call) : cluster;
     }
 
     TokenGrant identify(HttpServerRequest request) {
-        return coordinator
+        TokenGrant token = coordinator
                 .token(secret(request))
                 .orElseThrow(() -> new Rejection(
-                        Kind.UNAUTHENTICATED, "this token is unknown or has been revoked; ask an admin for one"));
+                        Kind.UNAUTHENTICATED,
+                        "this token is unknown or has been revoked; sign in again, or ask an admin for one"));
+        if (hasExpired(token)) {
+            throw new Rejection(
+                    Kind.UNAUTHENTICATED,
+                    token.person()
+                            ? "this session expired at " + token.expires() + "; sign in again"
+                            : "this token expired at " + token.expires() + "; ask an admin for another");
+        }
+        return token;
+    }
+
+    private static boolean hasExpired(TokenGrant token) {
+        Instant expires = token.expires();
+        return expires != null && !Instant.now().isBefore(expires);
     }
 
     private static String secret(HttpServerRequest request) {

@@ -11,6 +11,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
@@ -21,7 +22,7 @@ import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
 
-/** Every path of the API, and the role that it needs. */
+/** Every path of the API, the role that it needs, and whether a token with a scope may use it. */
 final class Routes {
     private final Coordinator coordinator;
     private final ResponseRoom responses;
@@ -32,13 +33,14 @@ final class Routes {
     private final LateRequests late = new LateRequests();
     private final RequestGate gate;
     private final HealthRoutes health;
+    private final SignInRoutes signIn;
     private final RequestRoom requests;
     private final Semaphore streams;
     private final int siteBytes;
 
     private final byte[] description;
 
-    Routes(Coordinator coordinator, ApiLimits limits) throws IOException {
+    Routes(Coordinator coordinator, ApiLimits limits, Path signInFile) throws IOException {
         this.coordinator = coordinator;
         peers = new PeerOrigins(coordinator);
         console = new Console(peers);
@@ -47,6 +49,7 @@ final class Routes {
         responses = new ResponseRoom(limits.responseBytes(), System::nanoTime);
         metrics = new Metrics(responses);
         health = new HealthRoutes(coordinator, metrics);
+        signIn = new SignInRoutes(coordinator, signInFile);
         requests = new RequestRoom(limits.waitingRequests());
         streams = new Semaphore(limits.streams());
         siteBytes = limits.siteBytes();
@@ -79,83 +82,83 @@ final class Routes {
                         (call, token) -> late.admitTransaction(
                                 call, () -> transactions.apply(call).submit(call, token))));
         router.get("/v1/transactions")
-                .handler(forRole(
+                .handler(inScope(
                         VIEWER, (call, token) -> transactions.apply(call).lookUp(call)));
         router.getWithRegex("/v1/bags/(?<bag>.+)")
-                .handler(forRole(VIEWER, (call, token) -> bags.apply(call).read(call)));
+                .handler(inScope(VIEWER, (call, token) -> bags.apply(call).read(call)));
         router.get("/v1/bags")
                 .handler(forRole(ADMIN, (call, token) -> bags.apply(call).dump(call)));
         router.get("/v1/outcomes").handler(forAnyone(this::stream));
-        router.get("/v1/status").handler(forRole(VIEWER, (call, token) -> health.status(call)));
+        router.get("/v1/status").handler(inScope(VIEWER, (call, token) -> health.status(call)));
         router.get("/v1/history")
-                .handler(forRole(VIEWER, (call, token) -> history.apply(call).page(call)));
+                .handler(inScope(VIEWER, (call, token) -> history.apply(call).page(call)));
         router.get("/v1/actions")
-                .handler(forRole(VIEWER, (call, token) -> history.apply(call).actions(call)));
+                .handler(inScope(VIEWER, (call, token) -> history.apply(call).actions(call)));
         router.get("/v1/audit")
-                .handler(forRole(VIEWER, (call, token) -> new AuditRoutes(gate.clusterFor(call)).page(call)));
+                .handler(inScope(VIEWER, (call, token) -> new AuditRoutes(gate.clusterFor(call)).page(call)));
         router.get("/v1/trends")
-                .handler(forRole(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).page(call)));
+                .handler(inScope(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).page(call)));
         router.get("/metrics/points")
-                .handler(forRole(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).metrics(call)));
+                .handler(inScope(VIEWER, (call, token) -> new TrendRoutes(gate.clusterFor(call)).metrics(call)));
         router.get("/v1/why")
-                .handler(forRole(
+                .handler(inScope(
                         VIEWER, (call, token) -> explanations.apply(call).why(call)));
         router.get("/v1/devices")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).devices(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).devices(call)));
         router.get("/v1/rules")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).rules(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).rules(call)));
         router.get("/v1/settings")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).settings(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).settings(call)));
         router.post("/v1/settings")
-                .handler(forRole(
+                .handler(inScope(
                         OPERATOR, (call, token) -> transactions.apply(call).changeSetting(call, token)));
         router.get("/v1/locks")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).locks(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).locks(call)));
         router.get("/v1/holds")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).holds(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).holds(call)));
         router.get("/v1/batteries")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).batteries(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).batteries(call)));
         router.get("/v1/links")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).links(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).links(call)));
         router.get("/v1/zones")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).zones(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).zones(call)));
         router.get("/v1/points")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).points(call, units)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).points(call, units)));
         router.get("/v1/cells")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).cells(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).cells(call)));
         router.get("/v1/timelines")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).timelines(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).timelines(call)));
         router.get("/v1/timelines/:txn")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).timeline(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).timeline(call)));
         router.get("/v1/waits")
                 .handler(
-                        forRole(VIEWER, (call, token) -> inspections.apply(call).waits(call)));
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).waits(call)));
         router.post("/v1/rules/disable")
                 .handler(
                         forRole(ADMIN, (call, token) -> explanations.apply(call).disable(call, token)));
         router.post("/v1/alarms/acknowledge")
-                .handler(forRole(
+                .handler(inScope(
                         OPERATOR, (call, token) -> explanations.apply(call).acknowledge(call, token)));
         router.post("/v1/alarms/shelve")
-                .handler(forRole(
+                .handler(inScope(
                         OPERATOR, (call, token) -> explanations.apply(call).shelve(call, token)));
         router.post("/v1/alarms/unshelve")
-                .handler(forRole(
+                .handler(inScope(
                         OPERATOR, (call, token) -> explanations.apply(call).unshelve(call, token)));
         router.post("/v1/devices/hand-back")
-                .handler(forRole(
+                .handler(inScope(
                         OPERATOR, (call, token) -> explanations.apply(call).handBack(call, token)));
         router.put("/v1/site")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token, siteBytes)));
@@ -164,7 +167,7 @@ final class Routes {
         router.get("/v1/site/versions/:version")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).source(call)));
         router.get("/v1/site/versions/:version/points")
-                .handler(forRole(VIEWER, (call, token) -> admin.apply(call).pointsTable(call)));
+                .handler(inScope(VIEWER, (call, token) -> admin.apply(call).pointsTable(call)));
         router.get("/v1/backup")
                 .handler(forRole(ADMIN, (call, token) -> backups.apply(call).backUp(call)));
         router.put("/v1/backup")
@@ -176,13 +179,20 @@ final class Routes {
         router.post("/v1/resume")
                 .handler(forRole(ADMIN, (call, token) -> mending.apply(call).resume(call, token)));
         router.get("/v1/unit")
-                .handler(forRole(VIEWER, (call, token) -> mending.apply(call).unit(call)));
+                .handler(inScope(VIEWER, (call, token) -> mending.apply(call).unit(call)));
         router.put("/v1/unit")
                 .handler(forRole(ADMIN, (call, token) -> mending.apply(call).replace(call, token)));
         router.get("/v1/certificates")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).certificates(call)));
         router.deleteWithRegex("/v1/certificates/(?<name>.+)")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).revokeCertificate(call, token)));
+        router.get("/v1/me")
+                .handler(inScope(VIEWER, (call, token) -> call.reply(200, json -> Views.token(json, token))));
+        router.get("/v1/sign-in").handler(forAnyone(signIn::describe));
+        router.post("/v1/sign-in/start").handler(forAnyone(signIn::start));
+        router.post("/v1/sign-in/finish").handler(forAnyone(signIn::finish));
+        router.post("/v1/sign-out")
+                .handler(inScope(VIEWER, (call, token) -> SignInRoutes.signOut(gate.clusterFor(call), call)));
         router.get("/v1/tokens")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).tokens(call)));
         router.post("/v1/tokens")
@@ -212,7 +222,7 @@ final class Routes {
     private void stream(Call call) {
         try {
             admit(call, VIEWER, token -> false);
-            OutcomeStream.open(coordinator, gate, streams, responses, call);
+            OutcomeStream.open(RequestGate.scoped(coordinator, call), gate, streams, responses, call);
         } catch (RuntimeException failure) {
             OutcomeStream.turnAway(call, failure);
         }
@@ -222,7 +232,18 @@ final class Routes {
         router.errorHandler(kind.status, forAnyone(call -> call.reject(new Rejection(kind, message))));
     }
 
+    /** A route for those who have the role on the whole tree. */
     private Handler<RoutingContext> forRole(TokenGrant.Role role, BiConsumer<Call, TokenGrant> endpoint) {
+        return inScope(role, (call, token) -> {
+            if (!token.scope(role).isEverywhere()) {
+                throw Rejection.outOfScope(token, "do what concerns the whole cluster");
+            }
+            endpoint.accept(call, token);
+        });
+    }
+
+    /** A route for those who have the role anywhere. It reaches the cluster through {@link RequestGate#clusterFor}, which applies the scope. */
+    private Handler<RoutingContext> inScope(TokenGrant.Role role, BiConsumer<Call, TokenGrant> endpoint) {
         return admitting(role, token -> false, (call, token) -> {
             if (call.request().method().equals(HttpMethod.GET)) {
                 endpoint.accept(call, token);
@@ -239,6 +260,7 @@ final class Routes {
 
     private TokenGrant admit(Call call, TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare) {
         TokenGrant token = gate.admit(call.request(), role);
+        call.admittedWith(token);
         call.noteReasonInHeader();
         call.occupy(requests.enter(mayUseSpare.test(token)));
         return token;

@@ -17,9 +17,11 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.TreeScope;
 
 /** Transactions by key. Only a building's leader ever names an outcome; this passes it on. */
 final class Transactions {
@@ -88,18 +90,24 @@ final class Transactions {
             call.place().requireOrdinaryRoom();
         }
         long deadlineMs = fields.number("deadline_ms", Limits.DEFAULT_DEADLINE.toMillis(), Limits.DEADLINE.toMillis());
-        Submit submit = Submit.newBuilder()
+        Submit.Builder submit = Submit.newBuilder()
                 .setKey(key(fields))
                 .setLines(lines)
                 .setSetting(setting)
                 .setBy(token.name())
                 .setByHand(call.request().headers().contains("Rouse-By-Hand"))
                 .setDeadlineMs((int) deadlineMs)
-                .setUrgency(Protos.urgency(priority))
-                .build();
-        String building = Names.home(RuleText.parseLines(lines));
+                .setUrgency(Protos.urgency(priority));
+        List<Line> parsed = RuleText.parseLinesOf(token.owner(), lines);
+        if (!token.isPlain()) {
+            nameOwner(token, parsed, submit);
+        }
+        String building = Names.home(parsed);
         if (building == null) {
             throw Rejection.invalid("the lines must name a bag other than the clock, so that a building can run them");
+        }
+        if (priority == Priority.SAFETY && !token.isPlain()) {
+            requireSafety(token, building, parsed);
         }
         Buildings.all(coordinator);
         coordinator.request(
@@ -109,6 +117,30 @@ final class Transactions {
                     }
                     answer(call, building, reply);
                 }));
+    }
+
+    private static void requireSafety(TokenGrant token, String home, List<Line> lines) {
+        TreeScope scope = token.safetyScope();
+        for (Line line : lines) {
+            String name = ScopedRequests.subject(home, line);
+            if (name != null && !scope.covers(name)) {
+                throw Rejection.outOfScope(token, "use the priority safety on " + Names.quoted(name));
+            }
+        }
+    }
+
+    /** A person holds in no other name, and so cannot replace somebody else's hold, or pass a hold off as theirs. */
+    private static void nameOwner(TokenGrant token, List<Line> lines, Submit.Builder submit) {
+        for (Line line : lines) {
+            if (line instanceof Line.Put put && put.claims()) {
+                submit.setOwner(token.owner());
+                if (token.person() && put.write() == Line.Write.HOLD && !Names.standsFor(token.owner(), put.owner())) {
+                    throw new Rejection(
+                            Kind.FORBIDDEN,
+                            "your holds belong to " + token.owner() + "; leave out 'as " + put.owner() + "'");
+                }
+            }
+        }
     }
 
     private static void answerFromAny(Call call, String key, SortedMap<String, ShardReply> replies) {

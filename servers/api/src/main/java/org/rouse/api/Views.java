@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.rouse.coordinator.ClusterStatus;
@@ -160,6 +161,10 @@ final class Views {
         json.writeStringField("name", token.name());
         json.writeStringField("role", Protos.word(token.role()));
         json.writeBooleanField("safety", token.safety());
+        JsonWriter.strings(json, "roles", token.roleTexts());
+        json.writeStringField("expires", Objects.toString(token.expires(), null));
+        json.writeBooleanField("person", token.person());
+        json.writeStringField("owner", token.owner());
     }
 
     static void status(JsonGenerator json, ClusterStatus status) throws IOException {

@@ -564,6 +564,66 @@ paths:
           description: The files.
           content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/me:
+    get:
+      operationId: me
+      summary: The token or session that this request is made with.
+      responses:
+        "200":
+          description: The token, without its secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in:
+    get:
+      operationId: describeSignIn
+      summary: Whether this coordinator has an OpenID provider.
+      security: []
+      responses:
+        "200":
+          description: The answer.
+          content: {application/json: {schema: {type: object, properties: {available: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in/start:
+    post:
+      operationId: startSignIn
+      summary: Begin a sign-in. The provider must know the redirect_uri.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [redirect_uri], properties: {redirect_uri: {type: string}}}}}
+      responses:
+        "200":
+          description: Send the browser to the url, and keep the verifier secret until it is back.
+          content: {application/json: {schema: {type: object, properties: {url: {type: string}, verifier: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in/finish:
+    post:
+      operationId: finishSignIn
+      summary: Finish a sign-in, at any coordinator.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [redirect_uri, verifier, response]
+              properties:
+                redirect_uri: {type: string}
+                verifier: {type: string}
+                response: {type: string, description: The query with which the provider sent the browser back.}
+      responses:
+        "201":
+          description: The session, whose secret is a bearer token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-out:
+    post:
+      operationId: signOut
+      summary: End the session that this request is made with.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -589,7 +649,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     delete:
       operationId: revokeToken
-      summary: Revoke a token. Needs the role admin.
+      summary: Revoke a token, or all of a person's sessions. Needs the role admin.
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -1291,7 +1351,11 @@ components:
       required: [name]
       properties:
         name: {type: string}
-        role: {type: string, enum: [viewer, operator, admin], default: viewer}
+        role: {type: string, enum: [viewer, operator, admin], default: viewer, description: The highest that it has anywhere.}
+        roles: {type: array, items: {type: string}, description: "Such as viewer or operator@b03. If there are any, they take the place of role."}
+        expires: {type: string, format: date-time, nullable: true}
+        person: {type: boolean, readOnly: true, description: It is a session of somebody who has signed in.}
+        owner: {type: string, readOnly: true, description: The owner of its holds.}
         safety: {type: boolean, default: false}
         secret: {type: string, readOnly: true}
     Tokens:

@@ -115,6 +115,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> signOut(String person) {
+        return revokeToken(person, person);
+    }
+
+    @Override
     public boolean hasRejoined() {
         return true;
     }

@@ -108,7 +108,7 @@ public interface Coordinator {
     boolean hasRejoined();
 
     /**
-     * The token with this secret, from this node's copy. It is quick enough to call for each request. Throws {@link
+     * The token with this secret, from this node's copy, even if it has expired. It is quick enough to call for each request. Throws {@link
      * UnavailableException} rather than deny a token that a newer copy may have.
      */
     Optional<TokenGrant> token(String secret);
@@ -121,6 +121,9 @@ public interface Coordinator {
 
     /** It completes once the token can change nothing in any shard, and otherwise fails with the names of those in doubt. */
     CompletableFuture<Void> revokeToken(String name, String by);
+
+    /** Ends the session that this is {@link #actingFor}, and no other of that person. */
+    CompletableFuture<Void> signOut(String person);
 
     /** Of every coordinator and gateway, from this node's copy. */
     List<SeenCertificate> certificates();

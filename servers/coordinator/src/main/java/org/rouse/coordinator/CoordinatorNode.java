@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -69,7 +70,7 @@ public final class CoordinatorNode implements Coordinator {
 
     /** Reads the disk, which blocks, and starts the node on its loops. Its name is its transport's. */
     public static CoordinatorNode start(NodeSettings settings, NodeResources resources, NodeListener listener) {
-        StoredToken first = stored(TokenGrant.FIRST, settings.firstTokenHash());
+        StoredToken first = Tokens.stored(TokenGrant.FIRST, settings.firstTokenHash());
         Hosting hosting = new Hosting(
                 Directories.founding(settings.founders(), settings.replicas(), first), settings, resources, listener);
         hosting.start();
@@ -313,28 +314,47 @@ public final class CoordinatorNode implements Coordinator {
             // It may have caught up only just now.
             known = hosting.token(hash);
         }
-        return Optional.ofNullable(known).map(CoordinatorNode::token);
+        return Optional.ofNullable(known).map(Tokens::grant);
     }
 
     @Override
     public List<TokenGrant> tokens() {
         return hosting.directory().getTokensList().stream()
                 .filter(token -> !hosting.siteRevocations().bars(token.getHash()))
-                .map(CoordinatorNode::token)
+                .map(Tokens::grant)
                 .toList();
     }
 
     @Override
     public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
-        return change(CatalogRequest.newBuilder().setBy(by).setCreateToken(stored(token, TokenGrant.hash(secret))));
+        // A catalog's leader of an earlier release would not object.
+        if (!token.isPlain() && hosting.directory().getVersion() > 0 && clusterVersion() < Tokens.LIMITS_VERSION) {
+            return CompletableFuture.failedFuture(new MistakeException(Tokens.UPGRADE_FIRST));
+        }
+        return change(
+                CatalogRequest.newBuilder().setBy(by).setCreateToken(Tokens.stored(token, TokenGrant.hash(secret))));
     }
 
     @Override
     public CompletableFuture<Void> revokeToken(String name, String by) {
         if (hosting.isAlone()) {
-            return hosting.siteRevocations().revoke(name, by, reason.get(), warrant);
+            return hosting.siteRevocations().revoke(name, hash -> true, by, reason.get(), warrant);
         }
         return change(CatalogRequest.newBuilder().setBy(by).setRevokeToken(name));
+    }
+
+    @Override
+    public CompletableFuture<Void> signOut(String person) {
+        if (hosting.isAlone()) {
+            return hosting.siteRevocations()
+                    .revoke(
+                            person,
+                            hash -> Tokens.shortened(hash) == warrant.getToken(),
+                            person,
+                            reason.get(),
+                            warrant);
+        }
+        return change(CatalogRequest.newBuilder().setBy(person).setSignOut(person));
     }
 
     @Override
@@ -521,18 +541,5 @@ public final class CoordinatorNode implements Coordinator {
                 site.getDevices(),
                 site.getRules(),
                 site.getWarningsList());
-    }
-
-    private static StoredToken stored(TokenGrant token, String hash) {
-        return StoredToken.newBuilder()
-                .setName(token.name())
-                .setHash(hash)
-                .setRole(token.role().name())
-                .setSafety(token.safety())
-                .build();
-    }
-
-    private static TokenGrant token(StoredToken stored) {
-        return new TokenGrant(stored.getName(), TokenGrant.Role.valueOf(stored.getRole()), stored.getSafety());
     }
 }

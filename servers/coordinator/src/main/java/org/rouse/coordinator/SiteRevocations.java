@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -47,32 +48,31 @@ final class SiteRevocations {
     }
 
     /** It always fails, since the rest of the cluster has yet to hear. The failure says where the revocation holds. */
-    CompletableFuture<Void> revoke(String name, String by, String why, Warrant asker) {
+    CompletableFuture<Void> revoke(String name, Predicate<String> hashes, String by, String why, Warrant asker) {
         Directory directory = hosting.directory();
         List<StoredToken> others = directory.getTokensList().stream()
                 .filter(token -> !token.getName().equals(name) && !bars(token.getHash()))
                 .toList();
-        StoredToken target = directory.getTokensList().stream()
-                .filter(token -> token.getName().equals(name))
-                .findFirst()
-                .orElse(null);
+        List<StoredToken> targets = directory.getTokensList().stream()
+                .filter(token -> token.getName().equals(name) && hashes.test(token.getHash()))
+                .toList();
         String here = Place.describe(hosting.reach().ownSite());
         List<String> buildings = ownBuildings();
-        if (target == null || buildings.isEmpty()) {
+        if (targets.isEmpty() || buildings.isEmpty()) {
             return CompletableFuture.failedFuture(new OutOfReachException("nothing was changed: " + here
-                    + (target == null ? " knows no token named " + Names.quoted(name) : " keeps no building")
+                    + (targets.isEmpty() ? " knows no token named " + Names.quoted(name) : " keeps no building")
                     + ", and cannot reach the data centres"));
         }
-        if (others.stream().noneMatch(token -> token.getRole().equals(TokenGrant.Role.ADMIN.name()))) {
+        if (others.stream().noneMatch(Tokens::isLastingAdmin)) {
             return CompletableFuture.failedFuture(new MistakeException(
                     name + " is the last admin token at " + here + ", and none can be made until its line is back"));
         }
         ShardRequest.Builder order = ShardRequest.newBuilder().setWarrant(asker);
-        order.getBarBuilder()
+        targets.forEach(target -> order.getBarBuilder()
                 .addBarredBuilder()
                 .setWarrant(Tokens.warrant(target.getHash(), directory.getVersion()))
                 .setBy(by)
-                .setWhy(why);
+                .setWhy(why));
         Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
         buildings.forEach(building -> replies.put(building, ask(building, order)));
         return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
@@ -111,8 +111,12 @@ final class SiteRevocations {
                     .setId(hosting.randomId())
                     .setBy(known.getBy())
                     .setWhy(known.getWhy())
-                    .setWarrant(known.getWarrant())
-                    .setRevokeToken(token.getName());
+                    .setWarrant(known.getWarrant());
+            if (token.getPerson()) {
+                request.setSignOut(token.getName());
+            } else {
+                request.setRevokeToken(token.getName());
+            }
             hosting.call(
                     Directories.CATALOG,
                     Question.newBuilder().setCatalog(request).build(),

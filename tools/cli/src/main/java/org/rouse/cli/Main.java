@@ -1,5 +1,8 @@
 package org.rouse.cli;
 
+import org.rouse.cli.nodes.WhoamiCommand;
+import org.rouse.cli.nodes.LogoutCommand;
+import org.rouse.cli.nodes.LoginCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -147,6 +150,9 @@ public final class Main {
         commands.put("bacnet", BacnetCommand.class);
         commands.put("certificate", CertificateCommand.class);
         commands.put("token", TokenCommand.class);
+        commands.put("login", LoginCommand.class);
+        commands.put("logout", LogoutCommand.class);
+        commands.put("whoami", WhoamiCommand.class);
         commands.put("member", MemberCommand.class);
         return commands;
     }

@@ -364,7 +364,43 @@ public final class RouseClient {
     }
 
     public Token createToken(String name, String role, boolean safety) {
-        return change("POST", "/v1/tokens", new Token(name, role, safety, null), Token.class);
+        return createToken(name, List.of(role), safety, null);
+    }
+
+    /** A role may have a zone, as in {@code operator@b03}. A coordinator that knows no zones or expiry refuses them. */
+    public Token createToken(String name, List<String> roles, boolean safety, @Nullable Instant expires) {
+        if (roles.isEmpty()) {
+            throw new IllegalArgumentException("a token needs a role");
+        }
+        Map<String, Object> token = new HashMap<>(Map.of("name", name, "safety", safety));
+        token.putAll(roles.size() == 1 ? Map.of("role", roles.get(0)) : Map.of("roles", roles));
+        if (expires != null) {
+            token.put("expires", expires.toString());
+        }
+        return change("POST", "/v1/tokens", token, Token.class);
+    }
+
+    /** This client's own token. */
+    public Token me() {
+        return get("/v1/me", Token.class);
+    }
+
+    /** It works with any token, even a made-up one. The provider will send the browser back to {@code redirect}. */
+    public SignInStart startSignIn(URI redirect) {
+        return callPatiently("POST", "/v1/sign-in/start", Map.of("redirect_uri", redirect), SignInStart.class);
+    }
+
+    /** The session, given the address or the query with which the browser came back. */
+    public Token finishSignIn(URI redirect, SignInStart start, String response) {
+        return callPatiently(
+                "POST",
+                "/v1/sign-in/finish",
+                Map.of("redirect_uri", redirect, "verifier", start.verifier(), "response", response),
+                Token.class);
+    }
+
+    public void signOut() {
+        callPatiently("POST", "/v1/sign-out", Map.of(), Object.class);
     }
 
     public void revokeToken(String name) {

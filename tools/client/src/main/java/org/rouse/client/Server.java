@@ -103,7 +103,7 @@ final class Server {
         } catch (HttpRetryException streamed) {
             // The JDK hides the answer 401 to a request whose body it has not kept.
             throw new RejectedException(
-                    streamed.responseCode(), "this token is unknown or has been revoked", List.of());
+                    streamed.responseCode(), "this token is unknown or has been revoked, or it has expired", List.of());
         } catch (ConnectException | SSLHandshakeException secondTry) {
             throw new IOException("the connection broke before an answer came", secondTry);
         }

@@ -19,8 +19,8 @@ public final class Owners {
     }
 
     /** A client's lines, with an owner on each {@code hold} and {@code release}. It may release anybody's by name. */
-    public static List<Line> ofClient(List<Line> lines) {
-        return lines.stream().map(Owners::ofClient).toList();
+    public static List<Line> ofClient(List<Line> lines, String client) {
+        return lines.stream().map(line -> ofClient(line, client)).toList();
     }
 
     /** The rule as it was written before holds had owners. */
@@ -36,12 +36,12 @@ public final class Owners {
                 .toList();
     }
 
-    private static Line ofClient(Line line) {
+    private static Line ofClient(Line line, String client) {
         if (!(line instanceof Line.Put put) || !put.claims()) {
             return line;
         }
         if (put.owner().isEmpty()) {
-            return put.as(CLIENT);
+            return put.as(client);
         }
         if (put.write() == Line.Write.HOLD && !isClient(put.owner())) {
             throw new SyntaxException(1, "a client's hold has a name of its own; write: as client:" + put.owner());

@@ -15,7 +15,7 @@ public final class RuleText {
     /** The API reads a client's lines, and a moment later so does the leader, whose one thread has less time for it. */
     private static final AtomicReferenceArray<@Nullable Parsed> RECENT = new AtomicReferenceArray<>(251);
 
-    private record Parsed(String text, List<Line> lines) {}
+    private record Parsed(String text, String owner, List<Line> lines) {}
 
     private RuleText() {}
 
@@ -44,18 +44,23 @@ public final class RuleText {
      * {@code put} or {@code rd all} is left as it is.
      */
     public static List<Line> parseLines(String text) {
+        return parseLinesOf(Owners.CLIENT, text);
+    }
+
+    /** The same, with this owner for each {@code hold} and {@code release} that names none. */
+    public static List<Line> parseLinesOf(String owner, String text) {
         requireShort(text);
         int slot = Math.floorMod(text.hashCode(), RECENT.length());
         Parsed recent = RECENT.get(slot);
-        if (recent != null && recent.text.equals(text)) {
+        if (recent != null && recent.text.equals(text) && recent.owner.equals(owner)) {
             return recent.lines;
         }
-        List<Line> lines = Owners.ofClient(Variables.apart(parseLines(text, Set.of(), true)));
+        List<Line> lines = Owners.ofClient(Variables.apart(parseLines(text, Set.of(), true)), owner);
         if (lines.isEmpty()) {
             throw new SyntaxException(1, "a transaction needs at least one rd, get, put or none");
         }
         if (text.length() <= LONGEST_RECENT_CHARS) {
-            RECENT.set(slot, new Parsed(text, lines));
+            RECENT.set(slot, new Parsed(text, owner, lines));
         }
         return lines;
     }

@@ -3,9 +3,11 @@ package org.rouse.site;
 import java.io.StringReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A row of points.csv, for a client that has only that table. A write from BACnet holds the point for {@code openFor}, which is zero unless it is open. */
 public record ListedPoint(String device, Point point, Duration openFor) {
@@ -20,10 +22,7 @@ public record ListedPoint(String device, Point point, Duration openFor) {
         SiteFindings ignored = new SiteFindings();
         OpenPoints open = new OpenPoints(ignored);
         Inventory.POINT_TABLE.read(
-                new StringReader(SiteFiles.of(Map.of(SiteFiles.POINTS, table))
-                        .tidied(ignored)
-                        .files()
-                        .getOrDefault(SiteFiles.POINTS, "")),
+                new StringReader(tidied(table)),
                 row -> {
                     Point point = new PointRow(row, ignored, ignored).read();
                     if (point != null) {
@@ -32,6 +31,33 @@ public record ListedPoint(String device, Point point, Duration openFor) {
                     }
                 },
                 ignored::add);
+    }
+
+    /** The table with only its header and the rows of these devices. */
+    public static String rowsOf(String table, Predicate<String> isWanted) {
+        String text = tidied(table);
+        Map<Long, Boolean> rowStarts = new HashMap<>();
+        Inventory.POINT_TABLE.read(
+                new StringReader(text),
+                row -> rowStarts.put(row.line(), isWanted.test(row.text("device"))),
+                mistake -> {});
+        StringBuilder kept = new StringBuilder();
+        boolean keeps = !rowStarts.isEmpty();
+        long number = 0;
+        for (String line : text.lines().toList()) {
+            keeps = rowStarts.getOrDefault(++number, keeps);
+            if (keeps) {
+                kept.append(line).append('\n');
+            }
+        }
+        return kept.toString();
+    }
+
+    private static String tidied(String table) {
+        return SiteFiles.of(Map.of(SiteFiles.POINTS, table))
+                .tidied(new SiteFindings())
+                .files()
+                .getOrDefault(SiteFiles.POINTS, "");
     }
 
     /** Empty if the row has none. */

@@ -1,12 +1,11 @@
 package org.rouse.coordinator.catalog;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import java.util.Locale;
 import java.util.TreeSet;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredSite;
-import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Action;
 import org.rouse.site.Place;
@@ -33,9 +32,11 @@ final class CatalogActions {
                 .findFieldByNumber(request.getKindCase().getNumber());
         String verb = kind.getName().replace('_', '-');
         if (request.hasCreateToken()) {
-            StoredToken token = request.getCreateToken();
-            String rights = token.getRole().toLowerCase(Locale.ROOT) + (token.getSafety() ? ", safety" : "");
-            return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
+            TokenGrant token = Tokens.grant(request.getCreateToken());
+            String rights = String.join(", ", token.roleTexts())
+                    + (token.safety() ? ", safety" : "")
+                    + (token.expires() == null ? "" : ", until " + token.expires());
+            return ActionLog.action(wallUs, request.getBy(), token.person() ? "sign-in" : verb, token.name(), rights);
         }
         if (request.hasPlaceCoordinator()) {
             Seat seat = request.getPlaceCoordinator();

@@ -133,7 +133,9 @@ final class CatalogLeader {
             case SOURCE -> source(request.getSource(), result);
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
-            case CREATE_TOKEN -> change(request, d -> Directories.withToken(d, request.getCreateToken()), result);
+            case CREATE_TOKEN ->
+                change(request, d -> TokenChanges.with(d, request.getCreateToken(), loop.wallUs()), result);
+            case SIGN_OUT -> change(request, d -> TokenChanges.withoutSession(d, request.getWarrant()), result);
             case REVOKE_TOKEN -> revokeToken(request, result);
             case REVOKE_CERTIFICATE -> revokeCertificate(request, result);
             case RESTORE_REVOCATIONS ->
@@ -246,7 +248,7 @@ final class CatalogLeader {
             // A leader that has been deposed may lack a newer token of that name, and cannot log.
             change(request.getId(), UnaryOperator.identity(), null, result -> whenReached(result, answer));
         } else {
-            revoke(request, d -> Directories.withoutToken(d, request.getRevokeToken()), answer);
+            revoke(request, d -> TokenChanges.without(d, request.getRevokeToken()), answer);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.catalog;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +23,8 @@ public final class Directories {
     /** No building can have this name. */
     public static final String CATALOG = "(catalog)";
 
-    static final int MOST_TOKENS = 1000;
     static final int MOST_COORDINATORS = 1_000;
     private static final Pattern COORDINATOR = Pattern.compile("coordinator-[1-9][0-9]{0,3}");
-    private static final Pattern TOKEN_NAME = Pattern.compile("[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._@-]{0,63}");
-    private static final String ADMIN = "ADMIN";
 
     private Directories() {}
 
@@ -105,46 +101,6 @@ public final class Directories {
         return up.size() == shard.getFoundersCount() / 2 + 1
                 ? shard.toBuilder().clearFounders().addAllFounders(up).build()
                 : shard;
-    }
-
-    static Directory withToken(Directory directory, StoredToken token) {
-        if (!TOKEN_NAME.matcher(token.getName()).matches()) {
-            throw new Objection(
-                    Names.quoted(token.getName())
-                            + " cannot name a token; use up to 64 letters, digits and . _ @ -, starting with a letter or digit");
-        }
-        for (StoredToken other : directory.getTokensList()) {
-            if (other.getName().equals(token.getName()) || other.getHash().equals(token.getHash())) {
-                throw new Objection("the token " + other.getName() + " has that name or secret; revoke it first");
-            }
-        }
-        if (directory.getTokensCount() >= MOST_TOKENS) {
-            throw new Objection("a cluster has at most " + MOST_TOKENS + " tokens; revoke some first");
-        }
-        return withTokens(
-                directory,
-                Stream.concat(directory.getTokensList().stream(), Stream.of(token))
-                        .sorted(Comparator.comparing(StoredToken::getName))
-                        .toList());
-    }
-
-    static Directory withoutToken(Directory directory, String name) {
-        List<StoredToken> rest = directory.getTokensList().stream()
-                .filter(token -> !token.getName().equals(name))
-                .toList();
-        if (rest.size() == directory.getTokensCount()) {
-            throw new Objection("there is no token named " + Names.quoted(name)
-                    + Names.suggestion(
-                            name, rest.stream().map(StoredToken::getName).toList()));
-        }
-        if (rest.stream().noneMatch(token -> token.getRole().equals(ADMIN))) {
-            throw new Objection(name + " is the last admin token; create another before revoking it");
-        }
-        return withTokens(directory, rest);
-    }
-
-    private static Directory withTokens(Directory directory, List<StoredToken> tokens) {
-        return directory.toBuilder().clearTokens().addAllTokens(tokens).build();
     }
 
     static Directory withCoordinator(Directory directory, String node, Place place, Predicate<String> isUp) {

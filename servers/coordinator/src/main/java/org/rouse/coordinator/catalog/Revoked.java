@@ -72,7 +72,7 @@ public final class Revoked {
                                     + " was revoked before this backup, so the restore will revoke it"
                                     + " again; make another with 'rouse token create NAME --role admin', and restore with that");
                 }
-                return Directories.withoutToken(directory, token.getName());
+                return TokenChanges.without(directory, token.getName());
             }
         }
         return directory;

@@ -271,7 +271,8 @@ public final class Explainer {
     }
 
     private Explanation.Item.Builder item(String line, @Nullable String name) {
-        Explanation.Item.Builder item = Explanation.Item.newBuilder().setLine(line);
+        Explanation.Item.Builder item =
+                Explanation.Item.newBuilder().setLine(line).setBag(requireNonNullElse(name, ""));
         IndexedBag bag = name == null ? null : tenure.state().shelves().bag(name);
         if (name == null || bag == null) {
             return name == null ? item : item.setVerdict("elsewhere");

@@ -30,6 +30,7 @@ import org.rouse.messages.proto.Warrant;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Owners;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.Setting;
 import org.rouse.rules.SyntaxException;
@@ -139,7 +140,8 @@ public final class Submissions {
 
     private void answerOrStart(Submit submit, @Nullable Decided known, Warrant warrant, Consumer<ShardReply> reply) {
         String key = submit.getKey();
-        long linesHash = Hashes.of(submit.getLines());
+        long linesHash = Hashes.of(
+                submit.getOwner().isEmpty() ? submit.getLines() : submit.getOwner() + "\n" + submit.getLines());
         Running under = known == null ? running.get(key) : null;
         if (under != null ? under.linesHash != linesHash : known != null && known.getLinesHash() != linesHash) {
             reply.accept(ShardReply.newBuilder()
@@ -231,7 +233,8 @@ public final class Submissions {
                 : Duration.ofMillis(Integer.toUnsignedLong(submit.getDeadlineMs()));
         List<Line> lines;
         try {
-            lines = RuleText.parseLines(submit.getLines());
+            lines = RuleText.parseLinesOf(
+                    submit.getOwner().isEmpty() ? Owners.CLIENT : submit.getOwner(), submit.getLines());
         } catch (SyntaxException e) {
             refuse(cause, Reason.INVALID, String.valueOf(e.getMessage()));
             return;

@@ -53,11 +53,20 @@ public final class ClusterOptions {
         return credentials;
     }
 
-    public RouseClient client() throws IOException {
+    /** The client's own folder. */
+    public Path folder() {
         Path inner = Credentials.clientFolder(credentials);
-        Path folder = Files.isDirectory(inner) ? inner : credentials;
+        return Files.isDirectory(inner) ? inner : credentials;
+    }
+
+    public RouseClient client() throws IOException {
+        return clientWith(token(folder()));
+    }
+
+    public RouseClient clientWith(String secret) throws IOException {
+        Path folder = folder();
         Path authority = Credentials.authorityCertificate(folder);
-        return new RouseClient(servers(folder), token(folder), Files.exists(authority) ? authority : null)
+        return new RouseClient(servers(folder), secret, Files.exists(authority) ? authority : null)
                 .withPatience(Duration.ofSeconds(patienceS));
     }
 
@@ -80,8 +89,9 @@ public final class ClusterOptions {
         }
         if (!Files.isDirectory(folder)) {
             throw Exit.badInput("there is no token. Name the folder that 'rouse init' or 'rouse demo' made, with"
-                    + " --credentials or ROUSE_CREDENTIALS, or set ROUSE_TOKEN");
+                    + " --credentials or ROUSE_CREDENTIALS, or set ROUSE_TOKEN, or run 'rouse login'");
         }
-        return Credentials.readToken(folder);
+        String session = Credentials.readSession(folder);
+        return session != null ? session : Credentials.readToken(folder);
     }
 }

@@ -1,0 +1,78 @@
+package org.rouse.api;
+
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.rouse.coordinator.ScopedRole;
+import org.rouse.coordinator.TokenGrant;
+import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
+
+/** Turns what a provider says of a person into a session's name and roles. */
+final class PersonClaims {
+    private static final int NAME_CHARS = 64;
+    private static final int DIGEST_CHARS = 8;
+
+    private PersonClaims() {}
+
+    static boolean areWhole(Map<String, Object> claims, SignInSettings settings) {
+        return claim(claims, settings.groupsClaim()) != null
+                && claim(claims, settings.nameClaims().get(0)) != null;
+    }
+
+    static TokenGrant session(Map<String, Object> claims, SignInSettings settings, Instant now) {
+        String name = settings.nameClaims().stream()
+                .filter(key -> !key.equals("email") || !Boolean.FALSE.equals(claims.get("email_verified")))
+                .map(key -> Objects.toString(claim(claims, key), ""))
+                .filter(text -> !text.isBlank())
+                .findFirst()
+                .map(PersonClaims::tokenName)
+                .orElseThrow(() -> refusal("the provider gave none of the claims " + settings.nameClaims()));
+        Object said = claim(claims, settings.groupsClaim());
+        if (said == null) {
+            throw refusal("the provider gave no claim " + Names.quoted(settings.groupsClaim()) + " for " + name);
+        }
+        List<ScopedRole> roles = (said instanceof List<?> several ? several : List.of(said))
+                .stream()
+                        .flatMap(group ->
+                                settings
+                                        .groups()
+                                        .getOrDefault(Spelling.composed(String.valueOf(group)), List.of())
+                                        .stream())
+                        .distinct()
+                        .toList();
+        if (roles.isEmpty()) {
+            throw refusal(name + " is in no group that has a role");
+        }
+        if (roles.size() > TokenGrant.MOST_ROLES) {
+            throw refusal("the groups of " + name + " have more than " + TokenGrant.MOST_ROLES + " roles");
+        }
+        return new TokenGrant(name, roles, now.plus(settings.session()).truncatedTo(ChronoUnit.MILLIS), true);
+    }
+
+    /** A name with dots, such as {@code realm_access.roles}, may also be a path. */
+    private static @Nullable Object claim(Map<?, ?> claims, String name) {
+        String[] parts = name.split("\\.", 2);
+        return parts.length == 2 && claims.get(parts[0]) instanceof Map<?, ?> inner ? claim(inner, parts[1]) : claims.get(name);
+    }
+
+    /** A name that a token cannot have, such as O'Brien, is respelt and given a digest, so that two people do not come to share one. */
+    private static String tokenName(String claimed) {
+        String name = Spelling.composed(claimed);
+        String plain =
+                name.replaceAll("[^\\p{L}\\p{Mn}\\p{Mc}\\p{Nd}._@-]", "_").replaceFirst("^[^\\p{L}\\p{Nd}]+", "x");
+        if (plain.equals(name) && name.length() <= NAME_CHARS) {
+            return name;
+        }
+        int[] start = plain.codePoints().limit(NAME_CHARS - DIGEST_CHARS - 1).toArray();
+        return new String(start, 0, start.length) + "-" + TokenGrant.hash(name).substring(0, DIGEST_CHARS);
+    }
+
+    private static Rejection refusal(String why) {
+        return new Rejection(
+                Rejection.Kind.FORBIDDEN, why + "; ask an admin to compare the provider with " + SignInSettings.FILE);
+    }
+}

@@ -1,0 +1,113 @@
+package org.rouse.cli.nodes;
+
+import java.io.BufferedReader;
+import picocli.CommandLine.Mixin;
+import java.io.IOException;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import org.rouse.cli.terminal.Exit;
+import picocli.CommandLine.Option;
+import org.rouse.cli.asking.ClusterOptions;
+import java.net.InetAddress;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.rouse.client.RouseClient;
+import org.rouse.network.Credentials;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import org.rouse.cli.terminal.Output;
+import java.util.concurrent.BlockingQueue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.net.BindException;
+import org.rouse.client.SignInStart;
+import org.rouse.client.Token;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "login",
+        description = "Sign in through a browser. Later commands then act as you.",
+        footer = "%nThe session is kept in the credentials folder, and is used in place of the token there.")
+@SuppressWarnings("NullAway.Init")
+public final class LoginCommand implements Callable<Integer> {
+    private static final int PATIENCE_MINUTES = 10;
+    private static final String LOOPBACK = "127.0.0.1";
+
+    @Option(
+            names = "--port",
+            defaultValue = "7499",
+            description = "The browser comes back to http://127.0.0.1:PORT/, which the provider must know (${DEFAULT-VALUE}).")
+    private int port;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RouseClient client = cluster.clientWith("none");
+        BlockingQueue<String> responses = new LinkedBlockingQueue<>(1);
+        HttpServer listener = listen(responses);
+        try {
+            URI redirect = URI.create("http://" + LOOPBACK + ":" + listener.getAddress().getPort() + "/");
+            SignInStart start = client.startSignIn(redirect);
+            output.progress("Open this in a browser. If that is on another machine, paste here the address at which it ends.");
+            output.progress(start.url().toString());
+            readPasted(responses);
+            String response = responses.poll(PATIENCE_MINUTES, TimeUnit.MINUTES);
+            if (response == null) {
+                throw Exit.failed("nobody signed in within " + PATIENCE_MINUTES + " minutes; run this again");
+            }
+            Token session = client.finishSignIn(redirect, start, response);
+            Credentials.writeSession(cluster.folder(), Objects.requireNonNull(session.secret()));
+            if (System.getenv("ROUSE_TOKEN") != null) {
+                output.progress("Commands use ROUSE_TOKEN in place of this session until you unset it.");
+            }
+            output.result(session.withoutSecret(), () -> "Signed in as " + session + ".");
+            return Exit.FINE;
+        } finally {
+            listener.stop(0);
+        }
+    }
+
+    private HttpServer listen(BlockingQueue<String> responses) throws IOException {
+        try {
+            HttpServer listener = HttpServer.create(new InetSocketAddress(InetAddress.getAllByName(LOOPBACK)[0], port), 0);
+            listener.createContext("/", exchange -> answer(exchange, responses));
+            listener.start();
+            return listener;
+        } catch (BindException taken) {
+            throw Exit.badInput("port " + port + " is in use; end the other 'rouse login', or give --port");
+        }
+    }
+
+    private static void answer(HttpExchange exchange, BlockingQueue<String> responses) throws IOException {
+        String target = exchange.getRequestURI().toString();
+        byte[] page = "Go back to the terminal. You may close this page.\n".getBytes(UTF_8);
+        try (exchange) {
+            exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+            exchange.sendResponseHeaders(200, page.length);
+            exchange.getResponseBody().write(page);
+        }
+        offer(target, responses);
+    }
+
+    private static void readPasted(BlockingQueue<String> responses) {
+        Thread reader = new Thread(
+                () -> new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().forEach(line -> offer(line, responses)),
+                "pasted");
+        reader.setDaemon(true);
+        reader.start();
+    }
+
+    private static void offer(String address, BlockingQueue<String> responses) {
+        if (address.contains("state=")) {
+            responses.offer(address.strip());
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package org.rouse.cli.nodes;
+
+import org.rouse.network.Credentials;
+import picocli.CommandLine.Mixin;
+import java.util.Map;
+import java.io.IOException;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.RejectedException;
+import java.util.concurrent.Callable;
+import java.net.HttpURLConnection;
+import picocli.CommandLine.Command;
+
+@Command(name = "logout", description = "End the session that 'rouse login' began.")
+@SuppressWarnings("NullAway.Init")
+public final class LogoutCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        String session = Credentials.readSession(cluster.folder());
+        if (session == null) {
+            throw Exit.badInput("nobody is signed in with the folder " + cluster.folder());
+        }
+        // Even if the cluster cannot be told, the next person at this machine must not have the session.
+        Credentials.deleteSession(cluster.folder());
+        try {
+            cluster.clientWith(session).signOut();
+        } catch (RejectedException refusal) {
+            if (refusal.status() != HttpURLConnection.HTTP_UNAUTHORIZED) {
+                throw refusal;
+            }
+        }
+        output.result(Map.of("signed_out", true), () -> "Signed out.");
+        return Exit.FINE;
+    }
+}

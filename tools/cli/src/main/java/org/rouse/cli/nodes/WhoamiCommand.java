@@ -1,0 +1,27 @@
+package org.rouse.cli.nodes;
+
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.asking.ClusterOptions;
+import picocli.CommandLine.Mixin;
+import java.io.IOException;
+import org.rouse.cli.terminal.Output;
+import java.util.concurrent.Callable;
+import org.rouse.client.Token;
+import picocli.CommandLine.Command;
+
+@Command(name = "whoami", description = "Say whom commands act as, with which roles, and until when.")
+@SuppressWarnings("NullAway.Init")
+public final class WhoamiCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        Token me = cluster.client().me();
+        output.result(me, me::toString);
+        return Exit.FINE;
+    }
+}
