@@ -21,14 +21,14 @@ ROOMS = ["b03/f1", "b03/f10", "b030/f1", "b04/f1"]
 BUILDINGS = ["b03", "b030", "b04"]
 DEVICES = sorted(f"{room}/{device}" for room in ROOMS for device in ("fan", "smoke"))
 # Each room's values are its own, so an answer that has one has told of that room.
-MARKS = {room: f"7{number}.125" for number, room in enumerate(ROOMS)}
+MARKS = {room: f"7{number}.25" for number, room in enumerate(ROOMS)}
 SITE = {
     "gateways.csv": "gateway\n" + "".join(f"gw-{number}\n" for number in range(3)),
     "devices.csv": "device,gateway,wake_period_s,on_demand\n" + "".join(
         f"{device},gw-{BUILDINGS.index(device.split('/')[0])},5,yes\n" for device in DEVICES),
     "points.csv": "device,point,role,type,initial\n" + "".join(
         f"{room}/fan,speed,actuator,number,{MARKS[room]}\n{room}/smoke,alarm,sensor,boolean,false\n" for room in ROOMS),
-    "rules/a.rules": "".join(f"bag {room}/log holds ({mark})\nsetpoint {room}/cooling {mark} in 0..100\n" for room, mark in MARKS.items()) + """
+    "rules/a.rules": "".join(f"bag {room}/log holds ({mark})\nsetpoint {room}/cooling holds {mark} in 0..100 \"%\"\n" for room, mark in MARKS.items()) + """
 rule smoke for room in */*; when; rd {room}/smoke ("alarm", true); do; put {room}/log ("smoke"); alarm "smoke in {room}"; end
 rule across; when; rd b03/f1/smoke ("alarm", true); rd b03/f10/log (_); do; put b030/f1/log ("across"); end
 """,
