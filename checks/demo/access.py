@@ -20,8 +20,9 @@ class Access:
     def knows_of(self, zone):
         return self.sees(zone) or any(is_in(own, zone) for _, own in self.roles)
 
-    def sees_record(self, home, names):
-        return self.sees(home) or any(map(self.sees, names))
+    def sees_record(self, home, names, audit):
+        """Only the audit is searched in buildings of which the scope has no part."""
+        return self.sees(home) or (any(map(self.sees, names)) and (audit or self.knows_of(home)))
 
     def may_run(self, lines):
         """Each line is a verb and a bag, which may be a glob."""

@@ -6,6 +6,7 @@ import os
 import random
 import re
 import subprocess
+import time
 import unittest
 import urllib.error
 import urllib.request
@@ -14,7 +15,7 @@ from urllib.parse import quote
 from access import Access
 from browser import LOOPBACK, Browser
 from by_hand import ClusterCase, kill, type_in
-from campus import ROOT, ROUSE, until
+from campus import PATIENCE_S, ROOT, ROUSE, until
 from ports import free_port
 
 ROOMS = ["b03/f1", "b03/f10", "b030/f1", "b04/f1"]
@@ -41,7 +42,10 @@ def building(name):
 
 
 def events(stream):
-    lines = (line.decode().rstrip("\n").partition(": ")[2] for line in stream if line[:1].isalpha())
+    """An idle stream sends comments for ever, so this ends it when patience does."""
+    deadline = time.monotonic() + PATIENCE_S
+    timely = itertools.takewhile(lambda line: time.monotonic() < deadline, stream)
+    lines = (line.decode().rstrip("\n").partition(": ")[2] for line in timely if line[:1].isalpha())
     return ((event, json.loads(data), place) for event, data, place in zip(lines, lines, lines))
 
 
@@ -143,13 +147,13 @@ class ScopeTest(ThreeBuildings):
     def column(self, path, field):
         return sorted(row[field] for row in self.get(path)["rows"])
 
-    def visible_past(self):
-        return [one for one in self.past if self.access.sees_record(one["building"], [op["bag"] for op in one["ops"]])]
+    def visible_past(self, audit=False):
+        return [one for one in self.past if self.access.sees_record(one["building"], [op["bag"] for op in one["ops"]], audit)]
 
-    def assert_has_the_visible_past(self, decisions):
+    def assert_has_the_visible_past(self, decisions, audit=False):
         keys = {one["key"] for one in self.past}
         self.assertCountEqual([(one["key"], one["ops"]) for one in decisions if one.get("key") in keys],
-                              [(one["key"], [op for op in one["ops"] if self.access.sees(op["bag"])]) for one in self.visible_past()])
+                              [(one["key"], [op for op in one["ops"] if self.access.sees(op["bag"])]) for one in self.visible_past(audit)])
 
     def check_lists(self):
         sees = self.access.sees
@@ -158,6 +162,8 @@ class ScopeTest(ThreeBuildings):
         page = self.get("/v1/devices?limit=1")
         self.assertEqual((page["rows"][0]["name"], page["total"], page["more"]), (devices[0], len(devices), len(devices) > 1))
         self.assertEqual(self.column("/v1/batteries", "device"), devices)
+        self.assertEqual(self.column("/v1/points", "device"), devices)
+        self.assertEqual(sum(self.column("/v1/zones", "devices")), len(devices))
         self.assertEqual(self.column("/v1/settings", "name"), [f"{room}/cooling" for room in rooms])
         self.assertEqual([rule for rule in self.column("/v1/rules", "name") if rule != "across"],
                          [f"smoke:{room}" for room in ROOMS if sees(f"{room}/smoke")])
@@ -168,7 +174,7 @@ class ScopeTest(ThreeBuildings):
         self.assertEqual([one["name"] for one in self.get("/v1/status")["buildings"]], list(filter(self.access.knows_of, BUILDINGS)))
         self.assertEqual(sorted(self.alarms(self.secret)), [f"smoke:{room}" for room in rooms])
         self.assertEqual(len(self.column("/v1/cells", "name")), len(list(filter(sees, BUILDINGS))))
-        for path in ("/v1/locks", "/v1/waits", "/v1/holds", "/v1/bags/clock", "/v1/me"):
+        for path in ("/v1/locks", "/v1/links", "/v1/waits", "/v1/holds", "/v1/bags/clock", "/v1/me"):
             self.get(path)
         for path in ("/metrics", "/v1/site/versions"):
             self.get(path, sees(""))
@@ -196,7 +202,7 @@ class ScopeTest(ThreeBuildings):
         self.assert_has_the_visible_past([one for name in filter(self.access.knows_of, BUILDINGS)
                                           for one in self.get(f"/v1/history?building={name}&limit=1000")["decisions"]])
         audit = self.get("/v1/audit?limit=1000")["records"]
-        self.assert_has_the_visible_past([record["decision"] for record in audit if "decision" in record])
+        self.assert_has_the_visible_past([record["decision"] for record in audit if "decision" in record], audit=True)
         self.assertEqual(sorted({record["alarm"]["subject"] for record in audit if record.get("alarm", {}).get("kind") == "raised"}), rules)
         self.assertEqual(any(record["building"] is None for record in audit), self.access.sees(""))
         actions = self.get("/v1/actions?limit=1000")["actions"]

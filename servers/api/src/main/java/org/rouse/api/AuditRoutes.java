@@ -47,8 +47,7 @@ final class AuditRoutes {
         if (asksCatalog && coordinator.mayLackBuildings()) {
             throw Buildings.mayLackSome(coordinator);
         }
-        List<String> buildings =
-                only == null ? Buildings.pastAndPresent(coordinator) : Buildings.chosen(coordinator, only);
+        List<String> buildings = only == null ? Buildings.audited(coordinator) : Buildings.chosen(coordinator, only);
         Buildings.requireRecords(coordinator);
         Recall.Builder wanted = HistoryRoutes.recall(fields);
         AuditQuery query = AuditQuery.newBuilder()

@@ -65,6 +65,11 @@ final class Buildings {
                 .toList();
     }
 
+    /** The same, even beyond a token's scope, since a transaction that reaches into it is recorded where it ran. */
+    static List<String> audited(Coordinator coordinator) {
+        return pastAndPresent(coordinator instanceof ScopedCluster scoped ? scoped.whole() : coordinator);
+    }
+
     /** The one that is named, which may be a former one, or else all. */
     static List<String> chosen(Coordinator coordinator, @Nullable String only) {
         if (only != null && coordinator instanceof ScopedCluster scoped) {

@@ -1,11 +1,11 @@
 package org.rouse.api;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.rules.Names;
@@ -56,7 +56,9 @@ final class PersonClaims {
     /** A name with dots, such as {@code realm_access.roles}, may also be a path. */
     private static @Nullable Object claim(Map<?, ?> claims, String name) {
         String[] parts = name.split("\\.", 2);
-        return parts.length == 2 && claims.get(parts[0]) instanceof Map<?, ?> inner ? claim(inner, parts[1]) : claims.get(name);
+        return parts.length == 2 && claims.get(parts[0]) instanceof Map<?, ?> inner
+                ? claim(inner, parts[1])
+                : claims.get(name);
     }
 
     /** A name that a token cannot have, such as O'Brien, is respelt and given a digest, so that two people do not come to share one. */

@@ -179,7 +179,7 @@ final class Routes {
         router.post("/v1/resume")
                 .handler(forRole(ADMIN, (call, token) -> mending.apply(call).resume(call, token)));
         router.get("/v1/unit")
-                .handler(inScope(VIEWER, (call, token) -> mending.apply(call).unit(call)));
+                .handler(forRole(VIEWER, (call, token) -> mending.apply(call).unit(call)));
         router.put("/v1/unit")
                 .handler(forRole(ADMIN, (call, token) -> mending.apply(call).replace(call, token)));
         router.get("/v1/certificates")

@@ -119,6 +119,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
+    public List<String> peerUrls() {
+        return whole.peerUrls();
+    }
+
+    @Override
     public boolean isCutOff() {
         return whole.isCutOff();
     }

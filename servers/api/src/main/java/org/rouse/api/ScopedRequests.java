@@ -54,7 +54,7 @@ final class ScopedRequests {
 
     /** Throws a {@link Rejection}, and sends nothing, unless the scope allows the request. */
     void send(String building, ShardRequest request, Consumer<ShardReply> reply) {
-        require(readable.overlaps(building), "see", building);
+        require(request.hasAudit() || readable.overlaps(building), "see", building);
         ShardRequest allowed = allowed(building, request.toBuilder()).build();
         Runnable send =
                 () -> cluster.request(building, allowed, answer -> call.thread().runOnContext(turn -> {
@@ -103,11 +103,16 @@ final class ScopedRequests {
                 if (!readable.covers(building)) {
                     request.getInspectBuilder().addAllScope(readable.zones());
                 }
-                yield request;
+                yield searching(request.getInspect().getUnder(), request);
             }
             case EXPLAIN -> searching(request.getExplain(), request);
             case RECALL -> searching(request.getRecall().getName(), request);
-            case AUDIT -> searching(request.getAudit().getName(), request);
+            case AUDIT -> {
+                if (!readable.overlaps(building)) {
+                    request.getAuditBuilder().addAllReaching(readable.zones());
+                }
+                yield searching(request.getAudit().getName(), request);
+            }
             case ACTIONS -> {
                 if (!readable.covers(building)) {
                     request.getActionsBuilder().setLimit(ActionLog.KEPT);
@@ -190,7 +195,7 @@ final class ScopedRequests {
         Inspection none = Inspection.newBuilder().setNowUs(found.getNowUs()).build();
         return switch (view) {
             // The leader has applied the scope to these, so that pages are full and totals right.
-            case DEVICES, RULES, SETTINGS, HOLDS, LOCKS, BATTERIES, TIMELINES -> found;
+            case DEVICES, RULES, SETTINGS, HOLDS, LOCKS, BATTERIES, TIMELINES, ZONES, POINTS, LINKS -> found;
             case TIMELINE ->
                 found.toBuilder()
                         .clearTimelines()

@@ -72,7 +72,7 @@ paths:
         - {name: Last-Event-ID, in: header, description: The last id that was read., schema: {type: string}}
       responses:
         "200":
-          description: Events named `outcome` (an Answer without parts), `missed`, `position` and `error`. Each has an id.
+          description: Events named `outcome` (an Answer without parts), `missed`, `position`, `progress` and `error`. Each has an id.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:

@@ -1,25 +1,25 @@
 package org.rouse.api;
 
-import org.rouse.coordinator.ScopedRole;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import org.rouse.coordinator.TokenGrant;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.net.http.HttpResponse;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.vertx.core.Vertx;
-import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Outcome;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.rouse.messages.proto.ShardReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.vertx.core.Vertx;
 import io.vertx.ext.web.Route;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.ScopedRole;
+import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
 
 /** How a token's scope applies to each route. checks/demo/test_people.py checks the answers of a real cluster. */
 class RouteScopesTest extends ApiFixture {
@@ -60,6 +60,9 @@ class RouteScopesTest extends ApiFixture {
             GET /v1/locks filtered ?building=b2
             GET /v1/holds filtered ?building=b2
             GET /v1/batteries filtered ?building=b2
+            GET /v1/links filtered ?building=b2
+            GET /v1/zones filtered ?under=b2
+            GET /v1/points filtered ?under=b2/lab
             GET /v1/cells filtered ?building=b2
             GET /v1/timelines filtered ?building=b2
             GET /v1/timelines/:txn filtered
@@ -90,7 +93,8 @@ class RouteScopesTest extends ApiFixture {
 
     @BeforeEach
     void addScopedToken() {
-        cluster.tokens.put("ward-secret", new TokenGrant("ward", List.of(ScopedRole.parse("operator@b1")), null, false));
+        cluster.tokens.put(
+                "ward-secret", new TokenGrant("ward", List.of(ScopedRole.parse("operator@b1")), null, false));
     }
 
     static Stream<String> routes() {
@@ -105,12 +109,16 @@ class RouteScopesTest extends ApiFixture {
     void everyRouteSaysHowAScopeAppliesToIt() throws IOException {
         Vertx vertx = Vertx.vertx();
         try {
-            List<Route> served = new Routes(cluster, ApiLimits.DEFAULT, scratch).router(vertx).getRoutes();
+            List<Route> served = new Routes(cluster, ApiLimits.DEFAULT, scratch)
+                    .router(vertx)
+                    .getRoutes();
 
             assertThat(served.stream()
                             .filter(route -> route.methods() != null)
                             .flatMap(route -> route.methods().stream().map(method -> method + " " + route.getName())))
-                    .containsExactlyInAnyOrderElementsOf(routes().map(line -> line.replaceFirst(" (open|own|whole|filtered).*", "")).toList());
+                    .containsExactlyInAnyOrderElementsOf(
+                            routes().map(line -> line.replaceFirst(" (open|own|whole|filtered).*", ""))
+                                    .toList());
         } finally {
             vertx.close();
         }
@@ -123,21 +131,36 @@ class RouteScopesTest extends ApiFixture {
         String rest = words.length == 4 ? words[3] : "";
         String path = words[1].replaceAll(":\\w+|\\(.*\\)", "b2");
 
-        HttpResponse<String> answer = (rest.startsWith("{") ? send("ward", words[0], path, rest) : send("ward", words[0], path + rest, "")).get();
+        HttpResponse<String> answer = (rest.startsWith("{")
+                        ? send("ward", words[0], path, rest)
+                        : send("ward", words[0], path + rest, ""))
+                .get();
 
         assertThat(answer.statusCode()).as(answer.body()).isEqualTo(403);
         assertThat(cluster.asked).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"put b10/log (1)", "put b1*/fan (1, 1)", "put */fan (1, 1)", "rd health (\"b2/fan\", ?s)", "none b2/log (1)"})
+    @ValueSource(
+            strings = {
+                "put b10/log (1)",
+                "put b1*/fan (1, 1)",
+                "put */fan (1, 1)",
+                "rd health (\"b2/fan\", ?s)",
+                "none b2/log (1)"
+            })
     void aLineThatOnlyLooksAsIfInTheScopeIsRefused(String line) throws Exception {
-        assertThat(send("ward", "POST", "/v1/transactions?key=k", "put b1/log (1)\n" + line).get().statusCode()).isEqualTo(403);
+        assertThat(send("ward", "POST", "/v1/transactions?key=k", "put b1/log (1)\n" + line)
+                        .get()
+                        .statusCode())
+                .isEqualTo(403);
     }
 
     @Test
     void theStatusHasOnlyTheBuildingsOfTheScope() throws Exception {
-        assertThat(send("ward", "GET", "/v1/status", "").get().body()).contains("b1/fan").doesNotContain("b2");
+        assertThat(send("ward", "GET", "/v1/status", "").get().body())
+                .contains("b1/fan")
+                .doesNotContain("b2");
     }
 
     @Test
@@ -156,7 +179,8 @@ class RouteScopesTest extends ApiFixture {
 
     @Test
     void anExpiredTokenIsRefused() throws Exception {
-        cluster.tokens.put("old-secret", new TokenGrant("old", TokenGrant.FIRST.roles(), Instant.ofEpochSecond(1), false));
+        cluster.tokens.put(
+                "old-secret", new TokenGrant("old", TokenGrant.FIRST.roles(), Instant.ofEpochSecond(1), false));
 
         assertThat(send("old", "GET", "/v1/me", "").get().body()).contains("unauthenticated", "expired at 1970");
     }

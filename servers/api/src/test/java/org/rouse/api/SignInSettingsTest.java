@@ -1,22 +1,24 @@
 package org.rouse.api;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.attribute.PosixFilePermissions;
-import org.rouse.coordinator.TokenGrant;
-import java.nio.file.Files;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.time.Instant;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.coordinator.TokenGrant;
+
 class SignInSettingsTest {
-    private static final String LEAST = "issuer: https://login.example.org\nclient_id: rouse\ngroups:\n  ward: Operator@b03/*, viewer\n";
+    private static final String LEAST =
+            "issuer: https://login.example.org\nclient_id: rouse\ngroups:\n  ward: Operator@b03/*, viewer\n";
 
     private final Path file;
 
@@ -29,7 +31,15 @@ class SignInSettingsTest {
         SignInSettings settings = read("\uFEFF" + (LEAST + "groups_claim: realm.roles\n").replace("\n", "\r\n"));
 
         TokenGrant session = PersonClaims.session(
-                Map.of("sub", "17", "email", "boss@example.org", "email_verified", false, "realm", Map.of("roles", List.of("canteen", "ward"))),
+                Map.of(
+                        "sub",
+                        "17",
+                        "email",
+                        "boss@example.org",
+                        "email_verified",
+                        false,
+                        "realm",
+                        Map.of("roles", List.of("canteen", "ward"))),
                 settings,
                 Instant.EPOCH);
 

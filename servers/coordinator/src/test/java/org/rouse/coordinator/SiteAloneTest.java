@@ -1,13 +1,13 @@
 package org.rouse.coordinator;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,23 +200,32 @@ class SiteAloneTest {
         Map<String, TokenGrant> sessions = new TreeMap<>();
         for (String secret : List.of("ann 1", "ann 2", "eve 1", "eve 2")) {
             TokenGrant session = new TokenGrant(
-                    secret.substring(0, 3), List.of(ScopedRole.parse("operator@b3")), Instant.parse("2100-01-01T00:00:00Z"), true);
+                    secret.substring(0, 3),
+                    List.of(ScopedRole.parse("operator@b3")),
+                    Instant.parse("2100-01-01T00:00:00Z"),
+                    true);
             sessions.put(secret, session);
             cluster.await(cluster.node(1).createToken(session, secret, session.name()));
         }
         operator.waitS(1);
         cluster.linesDown.add("north");
         cutNorthsPower();
-        sessions.forEach((secret, session) -> assertThat(cluster.node(4).token(secret)).contains(session));
+        sessions.forEach(
+                (secret, session) -> assertThat(cluster.node(4).token(secret)).contains(session));
 
-        assertThatThrownBy(() -> cluster.await(cluster.node(4).actingFor("ann 1").signOut("ann")))
+        assertThatThrownBy(
+                        () -> cluster.await(cluster.node(4).actingFor("ann 1").signOut("ann")))
                 .hasMessageContaining("revoked at the site north");
         assertThatThrownBy(() -> cluster.await(cluster.node(4).revokeToken("eve", "admin")))
                 .hasMessageContaining("revoked at the site north");
-        assertThat(sessions.keySet()).filteredOn(secret -> cluster.node(4).token(secret).isPresent()).containsExactly("ann 2");
+        assertThat(sessions.keySet())
+                .filteredOn(secret -> cluster.node(4).token(secret).isPresent())
+                .containsExactly("ann 2");
 
         mendTheLine();
-        assertThat(sessions.keySet()).filteredOn(secret -> cluster.node(1).token(secret).isPresent()).containsExactly("ann 2");
+        assertThat(sessions.keySet())
+                .filteredOn(secret -> cluster.node(1).token(secret).isPresent())
+                .containsExactly("ann 2");
     }
 
     @Test

@@ -13,6 +13,8 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.AuditRecord;
+import org.rouse.messages.proto.Decision;
+import org.rouse.rules.TreeScope;
 
 /** Finds one page of a group's audit. It reads the disk. */
 public final class AuditSearch {
@@ -33,10 +35,11 @@ public final class AuditSearch {
                 query.getNewestFirst());
         int limit = query.getLimit() <= 0 ? MOST_A_PAGE : Math.min(query.getLimit(), MOST_A_PAGE);
         AuditPage.Builder page = AuditPage.newBuilder().setIncomplete(!audit.whole());
+        TreeScope reaching = new TreeScope(query.getReachingList());
         long bytes = 0;
         for (int seen = 1; walk.hasNext(); seen++) {
             AuditRecord record = walk.next();
-            if (isWanted(record, query)) {
+            if (isWanted(record, query) && (reaching.zones().isEmpty() || reaches(record.getDecision(), reaching))) {
                 page.addRecords(record);
                 bytes += record.getSerializedSize();
             }
@@ -85,6 +88,11 @@ public final class AuditSearch {
             return record.getDecision().hasKey() ? "transaction" : "firing";
         }
         return record.hasAlarm() ? "alarm" : "action";
+    }
+
+    private static boolean reaches(Decision decision, TreeScope zones) {
+        return zones.covers(decision.getBag())
+                || decision.getOpsList().stream().anyMatch(op -> zones.covers(op.getBag()));
     }
 
     private static boolean isWanted(AuditRecord record, AuditQuery query) {

@@ -1,12 +1,13 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.coordinator.TokenGrant;
-import org.junit.jupiter.api.Test;
-import org.rouse.coordinator.proto.StoredToken;
-import org.rouse.coordinator.proto.Directory;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.StoredToken;
 
 class TokenChangesTest {
     private static final long HOUR_US = 3_600_000_000L;
@@ -18,13 +19,15 @@ class TokenChangesTest {
 
     @Test
     void aLimitedTokenIsRefusedUntilTheUpgradeHasEnded() {
-        assertThatThrownBy(() -> TokenChanges.with(directory.toBuilder().setClusterVersion(3).build(), session("ann", 1), 0))
+        assertThatThrownBy(() -> TokenChanges.with(
+                        directory.toBuilder().setClusterVersion(3).build(), session("ann", 1), 0))
                 .hasMessage(Tokens.UPGRADE_FIRST);
     }
 
     @Test
     void aLimitedTokenHasNoRoleThatAnEarlierReleaseCanRead() {
-        assertThatThrownBy(() -> TokenGrant.Role.valueOf(session("ann", 1).getRole())).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> TokenGrant.Role.valueOf(session("ann", 1).getRole()))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test
@@ -39,7 +42,9 @@ class TokenChangesTest {
         for (int number = 0; number <= TokenChanges.MOST_SESSIONS_OF_A_PERSON; number++) {
             directory = TokenChanges.with(directory, session("ann", number), HOUR_US - 1);
         }
-        assertThat(directory.getTokensList()).hasSize(1 + TokenChanges.MOST_SESSIONS_OF_A_PERSON).doesNotContain(session("ann", 0));
+        assertThat(directory.getTokensList())
+                .hasSize(1 + TokenChanges.MOST_SESSIONS_OF_A_PERSON)
+                .doesNotContain(session("ann", 0));
 
         assertThat(TokenChanges.with(directory, session("bob", 0), HOUR_US).getTokensList())
                 .extracting(StoredToken::getName)
@@ -51,9 +56,11 @@ class TokenChangesTest {
         for (int number = 0; number < TokenChanges.MOST; number++) {
             directory = TokenChanges.with(directory, session("p" + number, 0), 0);
         }
-        StoredToken token = Tokens.stored(new TokenGrant("wall", TokenGrant.Role.VIEWER, false), TokenGrant.hash("wall"));
+        StoredToken token =
+                Tokens.stored(new TokenGrant("wall", TokenGrant.Role.VIEWER, false), TokenGrant.hash("wall"));
 
-        assertThatThrownBy(() -> TokenChanges.with(directory, session("late", 0), 0)).hasMessageContaining("1000 sessions");
+        assertThatThrownBy(() -> TokenChanges.with(directory, session("late", 0), 0))
+                .hasMessageContaining("1000 sessions");
         assertThat(TokenChanges.with(directory, token, 0).getTokensList()).contains(token);
     }
 

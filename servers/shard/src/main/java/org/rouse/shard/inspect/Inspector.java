@@ -141,7 +141,8 @@ public final class Inspector {
         FirstRows<DeviceSpec> page = new FirstRows<>(Comparator.comparing(DeviceSpec::getName), request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
             if ((request.getChangedWithinMs() == 0 || unchangedUs(device) / 1000 <= request.getChangedWithinMs())
-                    && search.shows(device.getName()) && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
+                    && search.shows(device.getName())
+                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
                     && device.getName().compareTo(request.getAfter()) > 0) {
                 page.offer(device);
             }
@@ -212,8 +213,9 @@ public final class Inspector {
             List<HoldRow> rows = Stream.concat(
                             HoldRows.of(tenure, device).stream(),
                             request.getOwed() ? HoldRows.owed(tenure, device) : Stream.empty())
-                    .filter(row -> search.shows(device) && search.fits(
-                            () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
+                    .filter(row -> search.shows(device)
+                            && search.fits(
+                                    () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
                     .toList();
             if (!rows.isEmpty() && device.compareTo(request.getAfter()) > 0) {
                 page.offer(rows);
@@ -231,7 +233,8 @@ public final class Inspector {
                 : throttled.contains(rule.name()) ? "throttled" : rule.watchOnly() ? "watching" : "enabled";
         FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
         for (Rule rule : tenure.plan().rules().values()) {
-            if (search.showsAny(() -> rule.lines().stream().flatMap(line -> Stream.ofNullable(line.bag()))) && search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))
+            if (search.showsAny(() -> rule.lines().stream().flatMap(line -> Stream.ofNullable(line.bag())))
+                    && search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))
                     && rule.name().compareTo(request.getAfter()) > 0) {
                 page.offer(rule);
             }
@@ -253,7 +256,8 @@ public final class Inspector {
     private Stream<LockRow> locks(Inspect request, WordFilter search) {
         FirstRows<LockRow> page = new FirstRows<>(Figures.OLDEST_FIRST, request.getLimit());
         Consumer<LockRow> consider = row -> {
-            if (search.shows(row.getBag()) && search.fits(() -> row.getBag() + " " + row.getTxn() + " " + row.getState())) {
+            if (search.shows(row.getBag())
+                    && search.fits(() -> row.getBag() + " " + row.getTxn() + " " + row.getState())) {
                 page.offer(row);
             }
         };
@@ -320,6 +324,7 @@ public final class Inspector {
             RadioPath path = cells.path(device);
             String health = health(device);
             if (!Wiring.isWired(device)
+                    && search.shows(device.getName())
                     && (path.getHops() > 0 || health.equals("silent"))
                     && search.fits(() -> device.getName() + " " + device.getCell() + " " + health)) {
                 double arrives = Math.pow(1 - path.getLossPercent() / 100.0, path.getHops());
@@ -342,7 +347,8 @@ public final class Inspector {
         for (Timeline timeline : tenure.trace().timelines()) {
             if (timeline.txn().getHome().equals(tenure.building())
                     && (timeline.isDecided() || tenure.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
-                    && search.showsAny(() -> Stream.of(timeline.bags().split(" "))) && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
+                    && search.showsAny(() -> Stream.of(timeline.bags().split(" ")))
+                    && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
                             + (timeline.isConfirmed() ? " confirmed " : " ") + timeline.bags())) {
                 page.offer(timeline);
             }

@@ -44,7 +44,7 @@ final class PointTree {
     /** What lies directly under the zone: zones, and devices. */
     Stream<ZoneRow> zones(Inspect request, WordFilter search) {
         NavigableMap<String, ZoneRow.Builder> zones = new TreeMap<>();
-        for (DeviceSpec device : under(request.getUnder())) {
+        for (DeviceSpec device : shown(request, search)) {
             int end = device.getName().indexOf('/', request.getUnder().length() + 1);
             ZoneRow.Builder zone = zones.computeIfAbsent(
                     end < 0 ? device.getName() : device.getName().substring(0, end),
@@ -67,7 +67,7 @@ final class PointTree {
     /** In order of device, and then of point. */
     List<PointStateRow> points(Inspect request, WordFilter search) {
         List<PointStateRow> page = new ArrayList<>();
-        for (DeviceSpec device : under(request.getUnder())) {
+        for (DeviceSpec device : shown(request, search)) {
             int order = device.getName().compareTo(request.getAfter());
             NavigableMap<String, PointSpec> wanted = new TreeMap<>();
             for (PointSpec point : device.getPointsList()) {
@@ -119,6 +119,12 @@ final class PointTree {
                 .filter(read -> read.getFields(0).getText().equals(point.getName()))
                 .forEach(read -> row.setStanding(read.getFields(1)));
         return row.build();
+    }
+
+    private List<DeviceSpec> shown(Inspect request, WordFilter search) {
+        return under(request.getUnder()).stream()
+                .filter(device -> search.shows(device.getName()))
+                .toList();
     }
 
     /** In order of name. The devices are sorted only once somebody looks. */

@@ -26,7 +26,8 @@ final class SettingRows {
         tenure.plan().derivations().forEach((name, derivation) -> {
             if (derivation instanceof Setting setting
                     && (request.getUnder().isEmpty() || name.startsWith(request.getUnder() + "/"))
-                    && search.shows(name) && search.fits(() -> name + " " + setting.kind())
+                    && search.shows(name)
+                    && search.fits(() -> name + " " + setting.kind())
                     && name.compareTo(request.getAfter()) > 0) {
                 page.offer(name);
             }

@@ -1,11 +1,11 @@
 package org.rouse.shard.inspect;
 
-import org.rouse.rules.TreeScope;
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rouse.rules.TreeScope;
 
 /** Words that must each occur in one of a row's texts, in any case, and the zones that the asker may see. It counts the rows that fit. */
 final class WordFilter {
