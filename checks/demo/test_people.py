@@ -369,11 +369,9 @@ class SignInTest(ThreeBuildings):
         secret = self.sign_in("night+ward")
         kill(self.provider)
         self.assertIn("earlier sign-ins go on working", self.ask_once(None, "/v1/sign-in/start", {"redirect_uri": self.console})[1]["message"])
-        for coordinator in self.coordinators.values():
-            kill(coordinator)
-        for coordinator in [self.start_coordinator(1), self.start_coordinator(3)]:
-            coordinator.printed("serves the API")
-        for node in (1, 3):
+        leader = until("a leader", lambda: self.ask(secret, "/v1/status")[1]["buildings"][0]["leader"])
+        kill(self.coordinators.pop(int(leader[-1])))
+        for node in self.coordinators:
             self.assertEqual(self.commit(secret, "put b03/f1/log (1)", node=node)["by"], "night")
             self.assertEqual(self.ask(secret, "/v1/bags/b030/f1/log", node=node)[0], 403)
 

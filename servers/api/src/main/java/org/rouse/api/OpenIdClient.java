@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import java.util.Objects;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -190,6 +191,7 @@ final class OpenIdClient {
     private HTTPRequest configured(HTTPRequest request) {
         request.setConnectTimeout(TIMEOUT_MS);
         request.setReadTimeout(TIMEOUT_MS);
+        request.setAccept("application/json, application/jwk-set+json");
         request.setFollowRedirects(false);
         Path authority = settings.authority();
         if (authority != null) {
@@ -228,7 +230,7 @@ final class OpenIdClient {
     private static Rejection refused(ErrorObject error) {
         return new Rejection(
                 Kind.FORBIDDEN,
-                "the provider refused the sign-in: " + error.getCode()
+                "the provider refused the sign-in: " + Objects.requireNonNullElse(error.getCode(), "HTTP " + error.getHTTPStatusCode())
                         + (error.getDescription() == null ? "" : " (" + error.getDescription() + ")")
                         + "; start again");
     }
