@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import java.util.Objects;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -50,6 +49,7 @@ import java.security.cert.CertificateFactory;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.TokenGrant;
@@ -230,7 +230,8 @@ final class OpenIdClient {
     private static Rejection refused(ErrorObject error) {
         return new Rejection(
                 Kind.FORBIDDEN,
-                "the provider refused the sign-in: " + Objects.requireNonNullElse(error.getCode(), "HTTP " + error.getHTTPStatusCode())
+                "the provider refused the sign-in: "
+                        + Objects.requireNonNullElse(error.getCode(), "HTTP " + error.getHTTPStatusCode())
                         + (error.getDescription() == null ? "" : " (" + error.getDescription() + ")")
                         + "; start again");
     }

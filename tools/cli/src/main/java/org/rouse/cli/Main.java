@@ -1,8 +1,5 @@
 package org.rouse.cli;
 
-import org.rouse.cli.nodes.WhoamiCommand;
-import org.rouse.cli.nodes.LogoutCommand;
-import org.rouse.cli.nodes.LoginCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -38,9 +35,12 @@ import org.rouse.cli.nodes.CertificateCommand;
 import org.rouse.cli.nodes.CoordinatorCommand;
 import org.rouse.cli.nodes.GatewayCommand;
 import org.rouse.cli.nodes.InitCommand;
+import org.rouse.cli.nodes.LoginCommand;
+import org.rouse.cli.nodes.LogoutCommand;
 import org.rouse.cli.nodes.MemberCommand;
 import org.rouse.cli.nodes.MqttCommand;
 import org.rouse.cli.nodes.TokenCommand;
+import org.rouse.cli.nodes.WhoamiCommand;
 import org.rouse.cli.site.ApplyCommand;
 import org.rouse.cli.site.CheckCommand;
 import org.rouse.cli.site.DisableCommand;

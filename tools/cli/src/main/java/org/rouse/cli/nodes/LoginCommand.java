@@ -1,31 +1,31 @@
 package org.rouse.cli.nodes;
 
-import java.io.BufferedReader;
-import picocli.CommandLine.Mixin;
-import java.io.IOException;
-import java.net.URI;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import org.rouse.cli.terminal.Exit;
-import picocli.CommandLine.Option;
-import org.rouse.cli.asking.ClusterOptions;
-import java.net.InetAddress;
-import java.util.concurrent.Callable;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.rouse.client.RouseClient;
-import org.rouse.network.Credentials;
-import java.io.InputStreamReader;
-import java.net.InetSocketAddress;
-import org.rouse.cli.terminal.Output;
-import java.util.concurrent.BlockingQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.RouseClient;
 import org.rouse.client.SignInStart;
 import org.rouse.client.Token;
+import org.rouse.network.Credentials;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "login",
@@ -39,7 +39,8 @@ public final class LoginCommand implements Callable<Integer> {
     @Option(
             names = "--port",
             defaultValue = "7499",
-            description = "The browser comes back to http://127.0.0.1:PORT/, which the provider must know (${DEFAULT-VALUE}).")
+            description =
+                    "The browser comes back to http://127.0.0.1:PORT/, which the provider must know (${DEFAULT-VALUE}).")
     private int port;
 
     @Mixin
@@ -54,9 +55,11 @@ public final class LoginCommand implements Callable<Integer> {
         BlockingQueue<String> responses = new LinkedBlockingQueue<>(1);
         HttpServer listener = listen(responses);
         try {
-            URI redirect = URI.create("http://" + LOOPBACK + ":" + listener.getAddress().getPort() + "/");
+            URI redirect = URI.create(
+                    "http://" + LOOPBACK + ":" + listener.getAddress().getPort() + "/");
             SignInStart start = client.startSignIn(redirect);
-            output.progress("Open this in a browser. If that is on another machine, paste here the address at which it ends.");
+            output.progress(
+                    "Open this in a browser. If that is on another machine, paste here the address at which it ends.");
             output.progress(start.url().toString());
             readPasted(responses);
             String response = responses.poll(PATIENCE_MINUTES, TimeUnit.MINUTES);
@@ -77,7 +80,8 @@ public final class LoginCommand implements Callable<Integer> {
 
     private HttpServer listen(BlockingQueue<String> responses) throws IOException {
         try {
-            HttpServer listener = HttpServer.create(new InetSocketAddress(InetAddress.getAllByName(LOOPBACK)[0], port), 0);
+            HttpServer listener =
+                    HttpServer.create(new InetSocketAddress(InetAddress.getAllByName(LOOPBACK)[0], port), 0);
             listener.createContext("/", exchange -> answer(exchange, responses));
             listener.start();
             return listener;
@@ -99,7 +103,9 @@ public final class LoginCommand implements Callable<Integer> {
 
     private static void readPasted(BlockingQueue<String> responses) {
         Thread reader = new Thread(
-                () -> new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().forEach(line -> offer(line, responses)),
+                () -> new BufferedReader(new InputStreamReader(System.in, UTF_8))
+                        .lines()
+                        .forEach(line -> offer(line, responses)),
                 "pasted");
         reader.setDaemon(true);
         reader.start();

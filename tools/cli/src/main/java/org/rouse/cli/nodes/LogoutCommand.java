@@ -1,16 +1,16 @@
 package org.rouse.cli.nodes;
 
-import org.rouse.network.Credentials;
-import picocli.CommandLine.Mixin;
-import java.util.Map;
 import java.io.IOException;
-import org.rouse.cli.terminal.Exit;
+import java.net.HttpURLConnection;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RejectedException;
-import java.util.concurrent.Callable;
-import java.net.HttpURLConnection;
+import org.rouse.network.Credentials;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(name = "logout", description = "End the session that 'rouse login' began.")
 @SuppressWarnings("NullAway.Init")

@@ -1,20 +1,20 @@
 package org.rouse.cli.nodes;
 
-import java.time.format.DateTimeParseException;
-import org.rouse.site.WrittenDurations;
-import java.time.OffsetDateTime;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Token;
+import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,10 +30,16 @@ public final class TokenCommand {
                             paramLabel = "ROLE",
                             defaultValue = "viewer",
                             split = ",",
-                            description = "viewer, operator or admin (${DEFAULT-VALUE}), or roles in zones, such as operator@b03,viewer@b04/floor-2.")
+                            description =
+                                    "viewer, operator or admin (${DEFAULT-VALUE}), or roles in zones, such as operator@b03,viewer@b04/floor-2.")
                     List<String> roles,
-            @Option(names = "--expires", paramLabel = "WHEN", description = "After a time such as 8h or 90d, or at one such as 2027-03-01T08:00:00Z. Else never.")
-                    @Nullable String expires,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "WHEN",
+                            description =
+                                    "After a time such as 8h or 90d, or at one such as 2027-03-01T08:00:00Z. Else never.")
+                    @Nullable
+                    String expires,
             // Lets the token's transactions go ahead of all other work; journal/right-of-way.md has the waits of rules
             // at that priority, and a client's were not measured. It is off because such a client can delay everyone
             // else. Turn it on for life-safety programs only.
@@ -52,7 +58,12 @@ public final class TokenCommand {
     int list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         List<Token> tokens = cluster.client().tokens();
         Columns rows = new Columns("name", "role", "safety", "expires", "kind");
-        tokens.forEach(token -> rows.add(token.name(), token.rolesText(), token.safety() ? "yes" : "no", Objects.requireNonNullElse(token.expires(), "never"), token.person() ? "session" : "token"));
+        tokens.forEach(token -> rows.add(
+                token.name(),
+                token.rolesText(),
+                token.safety() ? "yes" : "no",
+                Objects.requireNonNullElse(token.expires(), "never"),
+                token.person() ? "session" : "token"));
         output.result(Map.of("tokens", tokens), rows::toString);
         return Exit.FINE;
     }
@@ -76,7 +87,8 @@ public final class TokenCommand {
         try {
             return OffsetDateTime.parse(when).toInstant();
         } catch (DateTimeParseException unreadable) {
-            throw Exit.badInput("--expires takes a length such as 90d, or a time with its zone such as 2027-03-01T08:00:00Z");
+            throw Exit.badInput(
+                    "--expires takes a length such as 90d, or a time with its zone such as 2027-03-01T08:00:00Z");
         }
     }
 }

@@ -1,13 +1,13 @@
 package org.rouse.cli.nodes;
 
-import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.asking.ClusterOptions;
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
-import org.rouse.cli.terminal.Output;
 import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
 import org.rouse.client.Token;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(name = "whoami", description = "Say whom commands act as, with which roles, and until when.")
 @SuppressWarnings("NullAway.Init")
