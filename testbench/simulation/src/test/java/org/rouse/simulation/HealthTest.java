@@ -155,6 +155,39 @@ class HealthTest {
                 .containsExactly("alarms-kept");
     }
 
+    @Test
+    void twoMatchesInOneAlarmOrOneMatchInTwoFailTheCheck() throws IOException {
+        Ward ward = new Ward(folder, """
+        rule fire
+        when
+          rd b2/hall/smoke-1 ("smoke", ?level)
+          if ?level > 5
+        do
+          alarm "smoke at", ?level
+        end
+        """, """
+        1000,b2/hall/smoke-1,smoke,7
+        6000,b2/hall/smoke-1,smoke,8
+        11000,b2/hall/smoke-1,smoke,0
+        16000,b2/hall/smoke-1,smoke,9
+        """, "duration: 30s\n");
+
+        assertThat(violationsWithAlarms(ward, smokeAt(7, 2), smokeAt(9, 1))).isEmpty();
+        assertThat(ward.violationsWith(ward.record.transactions(), ward.record.bags()))
+                .isEmpty();
+        assertThat(violationsWithAlarms(ward, smokeAt(7, 3))).containsOnly("alarms-kept");
+        assertThat(violationsWithAlarms(ward, smokeAt(7, 1), smokeAt(8, 1), smokeAt(9, 1)))
+                .containsOnly("alarms-kept");
+    }
+
+    private static List<String> violationsWithAlarms(Ward ward, Tuple... alarms) {
+        return ward.violationsWith(ward.record.transactions(), replaced(ward, "b2/:alarms", List.of(alarms)));
+    }
+
+    private static Tuple smokeAt(int level, int count) {
+        return Tuple.of(Value.of("fire"), Value.of("smoke at " + level), Value.of(count));
+    }
+
     private static String smoke() {
         return "1000,b2/hall/smoke-1,smoke,9\n3000,b2/hall/smoke-1,smoke,0\n5000,b2/hall/smoke-1,smoke,9\n7000,b2/hall/smoke-1,smoke,0\n";
     }

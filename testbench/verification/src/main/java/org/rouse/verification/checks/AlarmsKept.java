@@ -26,6 +26,7 @@ final class AlarmsKept {
         Map<Alarm, List<Commit>> raised = new LinkedHashMap<>();
         Map<Object, Alarm> firstOfCause = new HashMap<>();
         Map<Alarm, Alarm> countedUnder = new HashMap<>();
+        AlarmOfAMatch matches = new AlarmOfAMatch(history);
         for (Commit commit : history.commits()) {
             Attempt attempt = commit.attempt();
             for (RecordedOp op : commit.ops()) {
@@ -33,9 +34,13 @@ final class AlarmsKept {
                     String subject = attempt.rule() != null ? attempt.rule() : requireNonNull(attempt.key());
                     Alarm alarm = new Alarm(commit.home(), KnownAlarms.RAISED, subject, AlarmText.of(op.tuple()));
                     Alarm first = firstOfCause.computeIfAbsent(
-                            cause(history, alarm, op.tuple().fields()), any -> alarm);
+                            attempt.rule() == null
+                                    ? alarm
+                                    : cause(history, alarm, op.tuple().fields()),
+                            any -> alarm);
                     raised.computeIfAbsent(countedUnder.computeIfAbsent(alarm, any -> first), any -> new ArrayList<>())
                             .add(commit);
+                    matches.add(requireNonNull(countedUnder.get(alarm)), alarm, commit);
                 }
             }
         }
@@ -52,6 +57,7 @@ final class AlarmsKept {
                 .filter(alarm -> !alarm.subject().equals(Names.ALARMS))
                 .forEach(alarm -> raised.putIfAbsent(alarm, List.of()));
         raised.forEach((alarm, commits) -> {
+            matches.check(alarm, known, findings);
             long count = counts.getOrDefault(alarm, 0L);
             long sure = commits.stream()
                     .filter(commit -> commit.decidedUs() < history.closingUs())
@@ -66,10 +72,11 @@ final class AlarmsKept {
         });
     }
 
-    /** A match adds its later readings to the alarm that it first raised, so texts that differ only in numbers are counted together. */
+    /** A match adds its later readings to the alarm that it first raised, so texts that differ only in numbers are counted together. {@link AlarmOfAMatch} tells them apart. */
     private static Object cause(History history, Alarm alarm, List<Value> values) {
         Rule rule = history.rule(alarm.subject());
-        if (rule == null || rule.when().stream().anyMatch(line -> line.is(Line.Verb.GET))) {
+        // A rule that an edit has added is not in the record, so only its sum can be judged.
+        if (rule != null && rule.when().stream().anyMatch(line -> line.is(Line.Verb.GET))) {
             return alarm;
         }
         return List.of(
