@@ -312,6 +312,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
 - [A hold that had ended came back](bug-ended-hold-returns.md)
 - [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
+- [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A hold was timed from its proposal](bug-hold-counted-from-proposal.md)
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)

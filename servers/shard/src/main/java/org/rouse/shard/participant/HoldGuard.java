@@ -2,12 +2,15 @@ package org.rouse.shard.participant;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -63,14 +66,16 @@ final class HoldGuard {
         devices.forEach((device, effects) -> {
             OutputHolds holds = holdsBefore(branch, device);
             ops(branch, device, List.of()).forEach(op -> holds.play(op, Source.OWN));
-            for (Effect effect : effects) {
-                Op op = Ops.op(effect, 0, branch.urgency);
-                holds.play(op, Source.OWN);
-                // Its follow-up will not know that the hold is its own.
-                if (effect instanceof Effect.Later later
-                        && later.write() instanceof Effect.Put put
-                        && holds.isUnderOwnHold(op)) {
-                    marked.put(effect, new Effect.Later(later.stage(), put.underHolds(true)));
+            for (List<Effect> stage : byStage(effects)) {
+                stage.forEach(effect -> holds.play(Ops.op(effect, 0, branch.urgency), Source.OWN));
+                for (Effect effect : stage) {
+                    // Its follow-up will not know that the hold is its own. One that the stage itself ends covers
+                    // nothing.
+                    if (effect instanceof Effect.Later later
+                            && later.write() instanceof Effect.Put put
+                            && holds.isUnderOwnHold(Ops.op(effect, 0, branch.urgency))) {
+                        marked.put(effect, new Effect.Later(later.stage(), put.underHolds(true)));
+                    }
                 }
             }
             if (branch.urgency == Urgency.SAFETY) {
@@ -85,6 +90,15 @@ final class HoldGuard {
                         .count(),
                 releases);
         return effects;
+    }
+
+    private static Collection<List<Effect>> byStage(List<Effect> effects) {
+        return effects.stream()
+                .collect(Collectors.groupingBy(
+                        effect -> effect instanceof Effect.Later later ? later.stage() : 0,
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values();
     }
 
     /** Why the branch cannot go on with these {@link #completed} effects beside those that it has, or null. */

@@ -72,6 +72,17 @@ class HeldOutputTest {
         assertThat(played.moves("a/fan")).containsExactly(0L, 0L, 1_500L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"put a/fan ('v', 80); release a/fan ('v')", "release a/fan ('v'); put a/fan ('v', 80)"})
+    void aLaterStageThatEndsItsOwnHoldIsHeldUpByTheHoldBeneath(String stage) {
+        Played played = lab().request(2_000, "hold", MANUAL, lines(HOLD))
+                .request(10_000, "pair", MANUAL, lines("hold a/fan ('v', 50); put a/damper ('v', 100); then; " + stage))
+                .play(30);
+
+        assertThat(played.result("pair").reason()).isEqualTo("nok");
+        assertThat(played.moves("a/damper")).isEmpty();
+    }
+
     @Test
     void aRuleWhoseMatchEndsUnderTheHoldDoesNotFireAtTheRelease() {
         Played played = lab().rules(lines("rule purge; when; rd a/co2 ('v', > 1000); do; " + PAIR + "; end"))
