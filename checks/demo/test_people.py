@@ -361,6 +361,10 @@ class SignInTest(ThreeBuildings):
         login.printed(r"Signed in as Seán_O_Brien-\w{8} \(operator@b03, until ")
         self.assertEqual(self.rouse("put", "b03/f1/log", "(1)")["by"], self.rouse("whoami")["name"])
         self.assertIn("may not operate 'b030/f1/log'", self.run_rouse("txn", "put b03/f1/log (1); put b030/f1/log (1)").stderr)
+        token = self.folder / "credentials/client/token"
+        aside = token.rename(self.folder / "aside")
+        self.start("webhook", self.launcher, "alarms", "--webhook", self.console).printed("client/token")
+        aside.rename(token)
         secret = (self.folder / "credentials/client/session").read_text().strip()
         self.rouse("logout")
         self.assertEqual((self.ask(secret, "/v1/me")[0], self.rouse("whoami")["name"]), (401, "admin"))

@@ -48,11 +48,11 @@ public final class Tour {
         seen.put("why", api.why(FAN));
         seen.put("getTimeline", api.getTimeline(answer.getTxn()));
         seen.put("listDevices", api.listDevices("lab-2 fan", "b01", null, null, null));
-        seen.put("listSettings", api.listSettings(null, null, null, null));
+        seen.put("listSettings", api.listSettings(null, null, null, null, null));
         seen.put("changeSetting", api.changeSetting(new SettingChange().key("tour-setting").name("b01/none").value(1).why("a tour")));
         seen.put("listRules", api.listRules(null, null, null, null));
         seen.put("listLocks", api.listLocks(null, null, null));
-        seen.put("listBatteries", api.listBatteries(null, null, null));
+        seen.put("listBatteries", api.listBatteries(null, null, null, null, null));
         seen.put("listTimelines", api.listTimelines(null, null, null));
         seen.put("listCells", api.listCells(null, null, null));
         seen.put("getWaits", api.getWaits(null));
@@ -66,6 +66,7 @@ public final class Tour {
         seen.put("acknowledge", api.acknowledgeAlarm(new AcknowledgeAlarmRequest().building("b01").id(alarm)));
         seen.put("disableRule", api.disableRule(new DisableRuleRequest().rule("settle").forMs(1L)));
         seen.put("createToken", api.createToken(new Token().name("tour").role(Token.RoleEnum.OPERATOR)));
+        seen.put("me", api.me());
         seen.put("listTokens", api.listTokens());
         seen.put("revokeToken", api.revokeToken("tour"));
         seen.put("applySite", api.applySite(new Site().files(api.siteSource(1L).getFiles()).base(1L)));

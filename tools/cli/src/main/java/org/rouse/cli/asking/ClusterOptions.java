@@ -60,7 +60,12 @@ public final class ClusterOptions {
     }
 
     public RouseClient client() throws IOException {
-        return clientWith(token(folder()));
+        return clientWith(token(folder(), true));
+    }
+
+    /** For a program that runs unattended, which must not stop when somebody's session ends. */
+    public RouseClient serviceClient() throws IOException {
+        return clientWith(token(folder(), false));
     }
 
     public RouseClient clientWith(String secret) throws IOException {
@@ -82,7 +87,7 @@ public final class ClusterOptions {
                 .toList();
     }
 
-    private String token(Path folder) throws IOException {
+    private String token(Path folder, boolean mayBeSession) throws IOException {
         String given = token == null ? System.getenv("ROUSE_TOKEN") : token;
         if (given != null) {
             return given;
@@ -91,7 +96,7 @@ public final class ClusterOptions {
             throw Exit.badInput("there is no token. Name the folder that 'rouse init' or 'rouse demo' made, with"
                     + " --credentials or ROUSE_CREDENTIALS, or set ROUSE_TOKEN, or run 'rouse login'");
         }
-        String session = Credentials.readSession(folder);
+        String session = mayBeSession ? Credentials.readSession(folder) : null;
         return session != null ? session : Credentials.readToken(folder);
     }
 }

@@ -78,7 +78,7 @@ public final class BacnetCommand implements Callable<Integer> {
                 throw Exit.badInput("--writer " + writer + " is not an IPv4 address without a port, such as 10.0.4.9");
             }
         }
-        RouseClient client = cluster.client();
+        RouseClient client = cluster.serviceClient();
         client.status();
         try (Threads threads = new Threads(UnaryOperator.identity())) {
             Loop loop = threads.loop("bacnet");

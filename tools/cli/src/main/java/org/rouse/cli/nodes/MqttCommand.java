@@ -71,7 +71,7 @@ public final class MqttCommand implements Callable<Integer> {
                 passwordFile,
                 ClientCertificate.of(certificate, key, "--client-certificate and --client-key"));
         new Bridge(
-                        cluster.client(),
+                        cluster.serviceClient(),
                         settings,
                         prefix,
                         acceptsTransactions,

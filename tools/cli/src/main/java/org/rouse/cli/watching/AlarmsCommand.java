@@ -110,7 +110,7 @@ public final class AlarmsCommand implements Callable<Integer> {
         }
         if (url != null) {
             forward(
-                    client.withPatience(CLUSTER_PATIENCE),
+                    cluster.serviceClient().withPatience(CLUSTER_PATIENCE),
                     new Webhook(new WebhookReceiver(
                             url,
                             headers == null
