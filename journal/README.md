@@ -304,6 +304,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule stays paced after its gateway was starved](bug-starved-gateway-locks-a-rule-out.md)
 - [A device with a tiny allowance spent more than the table allows](bug-tiny-allowance-is-overrun.md)
 - [A rule that waited for a store tuple drained a device with no wake-up receiver](bug-waiting-rule-drains-deaf-device.md)
+- [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
 - [A wide rule's waste was underbooked](bug-wide-rule-waste-is-underbooked.md)
 
 ### Holds, stages and interlocks
@@ -459,6 +460,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A device with many tuples was listed with old ones](bug-readings-lose-points-past-32-tuples.md)
 - [A device with no wake-up receiver and a very short period was never reached](bug-short-wake-period-never-met.md)
 - [A wide read was neither served nor refused](bug-wide-read-never-commits.md)
+- [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
 
 ### Replication and overload
 

@@ -30,7 +30,7 @@ A `safety` rule of 16 bags or more now pauses after such a failure as other rule
 
 ## Sweeps, and what is open
 - 300 ordinary seeds from 8810001 held, shortly before the last changes and without the check `held-back`.
-- Of 24 rough seeds from 8820001, three failed and were not traced: 8820006 and 8820023 with `slow-recovery`, and 8820008 with `shown-in-time`. Seed 8820023 fails without the breaker too.
+- Of 24 rough seeds from 8820001, three failed and were not traced: 8820006 and 8820023 with `slow-recovery`, and 8820008 with `shown-in-time`. Seed 8820023 fails without the breaker too. All three pass since [the work on the worst links](worst-links.md), and `WideRulesTest` keeps them.
 - In `storm` on seed 4401 the detector, three hops out, spent **0.45** of a day, where the target is 0.25. It spent 0.14 in the half hour of the dead damper, and 0.31 in the half hour of commits. The worst damper spent 0.22.
   No breaker can lower the cost of work that commits.
 - A resting cell's heartbeats first passed for stalls, and once excused they hid real ones. A probe now keeps the cell brisk.

@@ -27,3 +27,13 @@ The test's case leaves next to no room for any protocol. Its 100 votes take abou
 
 **The breaker blamed a healthy sensor too.** After three such rounds it took whichever sensor was being asked at the deadline for the culprit, and recorded `unreachable` while it pinged that one.
 It no longer doubts a device whose vote was late in a round that is too wide for its cell.
+
+## Rough seeds that fail on it
+
+All three have the worst links. In each, a round runs to its deadline of 5 s, and later ones are turned away or held back. `WideRulesTest` expects them to fail.
+
+| seed | the rule needs, in one cell | radio |
+|---|---|---|
+| 3006 | 48 sensors | Frames collide, three pairs in ten are hidden, losses come in bursts, and a fifth of the frames come late. |
+| 3017 | 125 dampers, at `safety` | Frames collide. |
+| 9800107 | 82 sensors | A call takes 50 ms. A bystander's part there also [showed late](bug-applied-shown-late.md), at 5.3 s. |

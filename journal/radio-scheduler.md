@@ -124,7 +124,7 @@ Where losses come in bursts, blind copies would all be lost together. A commit i
 | A device with over 12 parts a second | It is served in turns 150 ms apart, with all its parts at once. |
 | A device with over 9 samples a second | It is told to report them in batches. |
 | A backup that takes over | It sends the commits that are still pending without calls, since most lack only their acknowledgement. A device that is still locked asks. Parts that somebody waits for, and commits over 4 s old, are called as usual. |
-| No wake-up receiver | It is met in its window and made **attentive**: it listens for 8 ms, and 6 more a hop, at a pace that follows its use. If its word of when its window opens comes seconds late, the gateway aims wrong until a search of the whole period finds it. Word that a later frame has overtaken is ignored. |
+| No wake-up receiver | It is met in its window and made **attentive**: it listens for 8 ms, and 6 more a hop, at a pace that follows its use. With a period of 2 s or more, [its window goes ahead of other work](bug-windows-are-missed-in-a-busy-cell.md). If its word of when its window opens comes seconds late, the gateway aims wrong until a search of the whole period finds it. Word that a later frame has overtaken is ignored. |
 | A heartbeat probe | It waits for the device's next window, where it costs the device nothing. If that fails, the device is called. |
 
 ### Attentive devices

@@ -187,7 +187,9 @@ class ListeningTest {
     void anAttentiveDeviceListensAtTheStatedPeriodFromEachWindow() {
         rig.board.windowUs = rig.board.nowUs + 420_000;
         rig.tell(new Downlink.Attend(ME, 1000, 300, 15, false));
-        assertThat(rig.last(Uplink.Pong.class).attentiveMs()).isEqualTo(1000);
+        assertThat(rig.all(Uplink.Pong.class))
+                .extracting(Uplink.Pong::attentiveMs)
+                .containsExactly(1000, 996);
         assertThat(listensAt(290, 300, 314, 316, 400, 600, 700, 1000))
                 .containsExactly(false, true, true, false, true, false, true, false);
     }
@@ -197,8 +199,8 @@ class ListeningTest {
         rig.board.windowUs = rig.board.nowUs + 4_321_000;
         rig.tell(new Downlink.Ping(ME));
         assertThat(rig.all(Uplink.Pong.class))
-                .containsOnly(new Uplink.Pong(4321, 0, false))
-                .hasSize(Brief.NONE.hops());
+                .as("a copy for each hop, each with the times as it leaves")
+                .containsExactly(new Uplink.Pong(4321, 0, false), new Uplink.Pong(4317, 0, false));
         assertThat(rig.board.writeSizes).isEmpty();
     }
 

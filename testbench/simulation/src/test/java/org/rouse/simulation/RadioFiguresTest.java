@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.gateway.Protocol;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
+import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Conditions;
 import org.rouse.scenario.generation.Generator;
 import org.rouse.scenario.generation.Recipe;
@@ -88,6 +95,35 @@ class RadioFiguresTest {
         assertAtMost(play(withoutReceivers(campus(USUAL, 0.5, 40), "0.5")), "/applied_lag_ms/max", 5_000);
     }
 
+    /** The longest period is 20 s, and each of the 75 dampers must be met in a window while its cell is busy. */
+    @ParameterizedTest
+    @CsvSource({"false, 1, 1", "false, 1, 2", "true, 0.1, 1", "true, 0.1, 2"})
+    void withNoWakeUpReceiversAnAlarmThatLastsTwoWakePeriodsIsServedFromCold(boolean far, double load, long seed) {
+        Scenario campus =
+                (far ? FAR : USUAL).imposeOn(Generator.generate(Recipe.of(Workload.CAMPUS_PEAK, 5, load, 40, seed)));
+
+        JsonNode report = play(withAlarmOf(Duration.ofSeconds(40), withoutReceivers(campus, "$1")));
+
+        assertAtMost(report, "/wait_ms_by_rule/smoke/max", 41_000);
+    }
+
+    /** A tenth of the storm's hour may spend a tenth of its quarter of a day. */
+    @Test
+    @KnownBug(name = "storm-drains-a-far-detector", failsWith = "the days that the detector has spent")
+    void aDetectorThreeHopsOutSpendsAQuarterOfADayInAnHourOfAlarms() {
+        Scenario storm = Generator.generate(Recipe.of(Workload.STORM, 21, 0.01, 360, 4401));
+
+        RunRecord record = Simulation.run(storm.withSettings(storm.settings().withCluster(1, 1)), Protocol.WAKE_AWARE);
+
+        double days = record.energy().stream()
+                .filter(meter -> meter.device().equals("b01/c01/smoke/detector"))
+                .mapToDouble(meter -> meter.extraUc() / meter.allowanceUcADay())
+                .max()
+                .orElseThrow();
+        assertThat(days).isLessThan(0.06);
+        assertThat(days).as("the days that the detector has spent").isLessThan(0.025);
+    }
+
     private static void assertAtMost(JsonNode report, String figure, double most) {
         assertThat(report.at(figure).asDouble(Double.POSITIVE_INFINITY))
                 .as(figure)
@@ -105,6 +141,29 @@ class RadioFiguresTest {
         SiteFiles files = SiteFiles.of(texts);
         return new Scenario(
                 files, SiteLoader.load(files), usual.settings(), usual.links(), usual.stimuli(), usual.requests());
+    }
+
+    private static Scenario withAlarmOf(Duration length, Scenario usual) {
+        List<Stimulus> moved = new ArrayList<>();
+        long endsUs = 0;
+        for (Stimulus stimulus : usual.stimuli()) {
+            boolean ofAlarm = stimulus.device().endsWith("/smoke/detector");
+            if (ofAlarm && !stimulus.expects().isEmpty()) {
+                endsUs = stimulus.atUs() + length.toMillis() * 1_000;
+            }
+            moved.add(ofAlarm && stimulus.expects().isEmpty() ? placed(stimulus, stimulus.row(), endsUs) : stimulus);
+        }
+        moved.sort(Comparator.comparingLong(Stimulus::atUs));
+        List<Stimulus> numbered = IntStream.range(0, moved.size())
+                .mapToObj(index ->
+                        placed(moved.get(index), index + 1, moved.get(index).atUs()))
+                .toList();
+        return new Scenario(
+                usual.siteFiles(), usual.site(), usual.settings(), usual.links(), numbered, usual.requests());
+    }
+
+    private static Stimulus placed(Stimulus stimulus, int row, long atUs) {
+        return new Stimulus(row, atUs, stimulus.device(), stimulus.point(), stimulus.value(), stimulus.expects());
     }
 
     private static JsonNode play(Scenario scenario) {

@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Conditions;
 import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
+import org.rouse.simulation.soak.Soak;
 import org.rouse.verification.Verifier;
 
 /** One alarm wants more of a cell of far devices than its channel can carry at once. */
@@ -55,6 +57,26 @@ class WideRulesTest {
         assertThat(record.transactions())
                 .as("the commits of the read")
                 .anyMatch(attempt -> "all".equals(attempt.rule()) && attempt.committed());
+    }
+
+    /** A cell of these has 48 sensors that cannot all hear each other, 125 dampers whose frames collide, and 82 sensors with slow calls. */
+    @ParameterizedTest
+    @ValueSource(longs = {3006, 3017, 9800107})
+    @KnownBug(name = "wide-read-never-commits", failsWith = "the firings that came late or never")
+    void aRoughTrialWhoseRuleNeedsManyFarDevicesOfOneCellIsServed(long seed) {
+        List<String> failures = Soak.runRough(seed, null).failures();
+
+        assertThat(failures)
+                .allMatch(failure -> failure.startsWith("slow-recovery") || failure.startsWith("shown-in-time"));
+        assertThat(failures)
+                .as("the firings that came late or never")
+                .noneMatch(failure -> failure.startsWith("slow-recovery"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {8820006, 8820008, 8820023})
+    void aRoughTrialThatOnceWasLateKeepsEveryBound(long seed) {
+        assertThat(Soak.runRough(seed, null).failures()).isEmpty();
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
@@ -48,6 +50,7 @@ final class Outbox {
     private final List<Uplink> items = new ArrayList<>(0);
     private final TreeSet<Long> votes = new TreeSet<>();
     private final TreeMap<Long, Integer> acks = new TreeMap<>();
+    private @Nullable Supplier<Uplink.Pong> currentPong;
     private boolean tellsOver;
     private boolean acknowledges;
     private int copies;
@@ -89,6 +92,12 @@ final class Outbox {
             items.add(item);
         }
         speak(times);
+    }
+
+    /** A pong's times count from when it leaves, so each copy is made anew. */
+    void pong(Supplier<Uplink.Pong> current, int times) {
+        currentPong = current;
+        say(current.get(), times);
     }
 
     void vote(long number, int times) {
@@ -243,7 +252,9 @@ final class Outbox {
                 tellsOver = true;
             }
         }
-        all.addAll(items);
+        for (Uplink item : items) {
+            all.add(item instanceof Uplink.Pong && currentPong != null ? currentPong.get() : item);
+        }
         return all;
     }
 

@@ -287,10 +287,9 @@ public final class RadioLink {
             patience.rest();
         } else if (item instanceof Downlink.Attend attend) {
             attention.attend(attend);
-            pong(1);
+            pong();
         } else if (item instanceof Downlink.Ping && account.mayAnswer()) {
-            // Pings to a device that has been silent are rare, so a lost answer can cost its rules a minute.
-            pong(Math.min(briefing.brief().hops(), Brief.MOST_COPIES - 1));
+            pong();
             patience.pinged();
         } else if (item instanceof Downlink.Briefing brief) {
             briefing.set(brief);
@@ -357,9 +356,11 @@ public final class RadioLink {
         }
     }
 
-    private void pong(int copies) {
+    /** A lost answer can cost the device's rules a wake period, or a minute if it has been silent. */
+    private void pong() {
         if (account.mayAnswer()) {
-            outbox.say(new Uplink.Pong(windowInMs(), attention.attentiveMs(), !account.admits(false)), copies);
+            int copies = Math.min(briefing.brief().hops(), Brief.MOST_COPIES - 1);
+            outbox.pong(() -> new Uplink.Pong(windowInMs(), attention.attentiveMs(), !account.admits(false)), copies);
         }
     }
 

@@ -41,7 +41,7 @@ final class Joining {
             return;
         }
         peer.silence().end();
-        peer.learnWindows(nowUs, join.windowInMs(), 0);
+        peer.learnWindows(nowUs, join.windowInMs(), 0, false);
         if (welcome != null && welcome.nonce() == join.nonce()) {
             peer.reply(welcome);
         } else {

@@ -376,8 +376,8 @@ public final class Peer {
     }
 
     /** From a frame that has just come. */
-    void learnWindows(long nowUs, int windowInMs, int attentiveMs) {
-        windows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs);
+    void learnWindows(long nowUs, int windowInMs, int attentiveMs, boolean isPrompt) {
+        windows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs, isPrompt);
         phaseWantedUntilUs = Long.MIN_VALUE;
         if (hearsCalls()) {
             windows.trust();

@@ -186,7 +186,9 @@ final class UplinkItems {
     }
 
     private static void pong(Peer peer, Uplink.Pong pong, long nowUs) {
-        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs());
+        // Older firmware answers a ping in copies that all have the times of the first.
+        boolean isPrompt = pong.attentiveMs() > 0 || peer.hasCurrentFirmware();
+        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), isPrompt);
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setReachableMs(pong.attentiveMs()));

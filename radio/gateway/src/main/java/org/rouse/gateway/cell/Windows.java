@@ -17,6 +17,17 @@ public final class Windows {
     private static final long LONGEST_QUEUE_US = 260_000;
 
     private static final int DOUBT_SHRINKS_BY = 8;
+
+    private static final int USUAL_TRIES = 4;
+
+    /** Windows that come more often, or whose tries would take more of their period, would keep everything else off the channel. */
+    private static final long LONG_PERIOD_US = 2_000_000;
+
+    private static final int AIMS_A_LONG_PERIOD = 10;
+
+    /** A rule has two windows to meet each of its devices, and may have hundreds. */
+    private static final double WINDOW_MISS = 0.000_1;
+
     private static final int ATTEND_LISTEN_MS = 8;
     private static final int ATTEND_LISTEN_A_HOP_MS = 6;
 
@@ -52,7 +63,7 @@ public final class Windows {
 
     /** How long it listens at a time while attentive. A try over a long path takes longer, and fails more often. */
     private int attendListenMs() {
-        return ATTEND_LISTEN_MS + ATTEND_LISTEN_A_HOP_MS * path.hops();
+        return (int) (ATTEND_LISTEN_MS + ATTEND_LISTEN_A_HOP_MS * path.hops());
     }
 
     Downlink.Attend attend(int address, int forMs, boolean forSafety, long nowUs) {
@@ -73,11 +84,34 @@ public final class Windows {
         return Math.max(0, attentiveUntilUs - nowUs);
     }
 
+    /** Whether a frame now would aim at a scheduled window, and a miss would cost a long period. */
+    public boolean isOnlyChance(long nowUs) {
+        long aimUs = periodUs / WINDOWS_A_PERIOD + slackUs(nowUs);
+        return known
+                && attentiveForUs(nowUs) == 0
+                && intoUs(nowUs) < aimUs
+                && periodUs >= Math.max(LONG_PERIOD_US, AIMS_A_LONG_PERIOD * aimUs);
+    }
+
     /** Frames this far apart give each window a few tries. */
     public long spacingUs(long nowUs) {
-        long listensUs = attentiveForUs(nowUs) > 0 ? attendListenMs() * US_A_MS : periodUs / WINDOWS_A_PERIOD;
-        // Tries in perfect step could straddle a window in the same way every time.
-        return listensUs / 8 + Math.floorMod(Long.hashCode(nowUs * SCRAMBLE), listensUs / 4 + 1);
+        return jittered(listensUs(nowUs) / USUAL_TRIES, nowUs);
+    }
+
+    /** Frames this far apart give a window as many tries as the path's loss needs, or as fit. */
+    public long closeSpacingUs(long nowUs) {
+        double tries = StrictMath.log(WINDOW_MISS) / StrictMath.log1p(-path.worstDelivery());
+        long neededUs = Math.max((long) (listensUs(nowUs) / tries), path.crossingUs());
+        return jittered(Math.min(neededUs, listensUs(nowUs) / USUAL_TRIES), nowUs);
+    }
+
+    private long listensUs(long nowUs) {
+        return attentiveForUs(nowUs) > 0 ? attendListenMs() * US_A_MS : periodUs / WINDOWS_A_PERIOD;
+    }
+
+    /** Tries in perfect step could straddle a window in the same way every time. */
+    private static long jittered(long meanUs, long nowUs) {
+        return meanUs / 2 + Math.floorMod(Long.hashCode(nowUs * SCRAMBLE), meanUs + 1);
     }
 
     /**
@@ -96,10 +130,8 @@ public final class Windows {
         if (!known) {
             return nextPeriodUs;
         }
-        long driftUs = Math.abs(nowUs - windowUs) / US_FOR_ONE_OF_DRIFT;
-        long earlyUs = EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs());
-        long intoUs = Math.floorMod(nowUs - windowUs + earlyUs + driftUs, periodUs);
-        long slackUs = earlyUs + 2 * driftUs;
+        long intoUs = intoUs(nowUs);
+        long slackUs = slackUs(nowUs);
         if (intoUs < periodUs / WINDOWS_A_PERIOD + slackUs) {
             return nowUs;
         }
@@ -115,19 +147,41 @@ public final class Windows {
         return sweeps(periods + 1) ? Math.min(nowUs + waitUs, nextPeriodUs) : nowUs + waitUs;
     }
 
+    /** How long ago the tries for the newest scheduled window should have begun. */
+    private long intoUs(long nowUs) {
+        return Math.floorMod(nowUs - windowUs + earlyUs() + driftUs(nowUs), periodUs);
+    }
+
+    /** How much longer than a window its tries go on. */
+    private long slackUs(long nowUs) {
+        return earlyUs() + 2 * driftUs(nowUs);
+    }
+
+    private long earlyUs() {
+        return EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs());
+    }
+
+    private long driftUs(long atUs) {
+        return Math.abs(atUs - windowUs) / US_FOR_ONE_OF_DRIFT;
+    }
+
     private boolean sweeps(long periods) {
         int everyPeriods = periods < SWEEP_OFTEN_FOR_PERIODS ? SWEEP_OFTEN_EVERY_PERIODS : SWEEP_EVERY_PERIODS;
         return periods % everyPeriods == 2 || (!known && (periods < 2 || periods * periodUs < SEARCH_STEADILY_US));
     }
 
-    /** Waiting for the channel only ever makes the window seem late, so of two reports that agree the earlier is kept. */
-    void learn(long saidUs, int windowInMs, int attentiveMs) {
+    /**
+     * Waiting for the channel only ever makes the window seem late, so of two reports that agree the earlier is kept.
+     *
+     * @param isPrompt the report is unlikely to have waited as long as a request to join does
+     */
+    void learn(long saidUs, int windowInMs, int attentiveMs, boolean isPrompt) {
         long seemsUs = saidUs + windowInMs * US_A_MS;
         long laterUs = Math.floorMod(seemsUs - windowUs + periodUs / 2, periodUs) - periodUs / 2;
-        long driftUs = Math.abs(seemsUs - windowUs) / US_FOR_ONE_OF_DRIFT;
+        long driftUs = driftUs(seemsUs);
         boolean agrees = known && Math.abs(laterUs) <= LONGEST_QUEUE_US + driftUs;
         windowUs = agrees ? seemsUs - Math.max(0, laterUs - driftUs) : seemsUs;
-        doubtUs = !agrees ? LONGEST_QUEUE_US : attentiveMs > 0 ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
+        doubtUs = !agrees ? LONGEST_QUEUE_US : isPrompt ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
         pace.extended(Math.max(0, attentiveMs * US_A_MS - attentiveForUs(saidUs)), saidUs);
         attendPeriodMs = toldPeriodMs;

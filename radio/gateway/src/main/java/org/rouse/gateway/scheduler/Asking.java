@@ -274,6 +274,11 @@ final class Asking {
         return isMetInWindows(nowUs) && windowUs(nowUs) <= nowUs;
     }
 
+    /** Whether no call can wake the device, and its next window after this one is a whole period away. */
+    boolean isOnlyChance(long nowUs) {
+        return !peer.hearsCalls() && peer.windows().isOnlyChance(nowUs);
+    }
+
     /** A call that named it has ended. */
     void called(long endUs) {
         if (!begun) {
@@ -322,7 +327,11 @@ final class Asking {
             // Most tries of a search find no window, and say nothing.
             boolean aimed = peer.windows().attentiveForUs(handedUs) > 0;
             reached += aimed ? chase.reachSleeper(contact.delivery() * HITS_WINDOW) : 0;
-            windowTryUs = handedUs + peer.windows().spacingUs(handedUs);
+            boolean presses = rank != Rank.SPARE && isOnlyChance(handedUs);
+            windowTryUs = handedUs
+                    + (presses
+                            ? peer.windows().closeSpacingUs(handedUs)
+                            : peer.windows().spacingUs(handedUs));
         }
         long listensUs = wantsVote() ? listensAfterUs() : 0;
         prompted(reached, wantsVote() ? hints.copies() : 1, reachesUs + turnUs, listensUs, fair);

@@ -119,7 +119,10 @@ final class FrameDraft {
             contact.telling.sent(handedUs, false);
         }
         if (asks) {
-            brief(contact, listens * contact.delivery());
+            // A brief would make each of a window's many tries twice as long.
+            if (prepares || !contact.asking.isOnlyChance(handedUs)) {
+                brief(contact, listens * contact.delivery());
+            }
             turnsUs.put(contact, (long) turn.steps() * Downlink.Turn.STEP_US);
             answerSlotsUs += channel.slotUs(contact.hops(), 0);
             // Where frames collide, a turn is taken up whether or not the device speaks in it.

@@ -141,7 +141,13 @@ final class Framer {
     }
 
     private void fill(FrameDraft draft, List<Contact> asked, List<Contact> told, long nowUs) {
-        if (toTell.isEmpty() && FrameDraft.isSought(toAsk.get(0), nowUs)) {
+        for (Contact contact : toAsk) {
+            if (contact.asking.isOnlyChance(nowUs)) {
+                draft.ask(contact);
+            }
+        }
+
+        if (draft.isEmpty() && toTell.isEmpty() && FrameDraft.isSought(toAsk.get(0), nowUs)) {
             toAsk.forEach(draft::seek);
             return;
         }
@@ -197,12 +203,13 @@ final class Framer {
         }
     }
 
-    /** How long a queue the frame may meet. An attentive device listens only for moments, which it must not miss. */
+    /** How long a queue the frame may meet. A device that hears no calls listens only for moments, which it must not miss. */
     private long horizonUs(Contact contact, long nowUs) {
         Rank rank = contact.asking.rank();
-        if (rank != Rank.SPARE
-                && contact.asking.isInWindow(nowUs)
-                && contact.peer.windows().attentiveForUs(nowUs) > 0) {
+        if (contact.asking.isOnlyChance(nowUs)
+                || (rank != Rank.SPARE
+                        && contact.asking.isInWindow(nowUs)
+                        && contact.peer.windows().attentiveForUs(nowUs) > 0)) {
             return Integer.MAX_VALUE;
         }
         return rank == Rank.SPARE

@@ -12,7 +12,7 @@ class WindowsTest {
     @Test
     void oneSweepFindsAWindowThatHasMovedToAnyPhase() {
         Windows windows = new Windows(PERIOD_US, new PathEstimate(new PathEstimate.Usual(), new RadioTiming()));
-        windows.learn(0, 2_000, 0);
+        windows.learn(0, 2_000, 0, false);
         long[] tries = LongStream.iterate(
                         windows.nextUs(0, 0),
                         atUs -> atUs < 4 * PERIOD_US,
