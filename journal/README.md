@@ -32,6 +32,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One vote for many readers, and votes that age one by one](shared-votes.md)
 - [Values that go to actuators](sent-values.md)
 - [The answers for keys on disk](keys-on-disk.md)
+- [A round's states, and the commit path's invariants](round-states.md)
 
 ### Holds, stages and interlocks
 
@@ -71,6 +72,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Wired equipment with 2,000 points](wired-equipment-of-many-points.md)
 - [BACnet controllers as participants](bacnet-client.md)
 - [Rouse as a BACnet device](bacnet-server.md)
+- [Devices over MQTT](mqtt-devices.md)
 
 ### Site files and edits
 
@@ -98,6 +100,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [New epochs, backups and replaced devices](new-epochs-and-backups.md)
 - [The cluster version](cluster-version.md)
 - [Rolling only from 0.3.0](rolling-only-from-0.3.0.md)
+- [A table of stored state against lifecycle paths](lifecycle-table.md)
 
 ### Several sites
 
@@ -134,6 +137,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Commands within a second](quick-commands.md)
 - [Loops, connections and TLS](transport.md)
 - [Shutting out a thief](revocation.md)
+- [People and scopes](people-and-scopes.md)
 
 ### Testing
 
@@ -304,7 +308,6 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule stays paced after its gateway was starved](bug-starved-gateway-locks-a-rule-out.md)
 - [A device with a tiny allowance spent more than the table allows](bug-tiny-allowance-is-overrun.md)
 - [A rule that waited for a store tuple drained a device with no wake-up receiver](bug-waiting-rule-drains-deaf-device.md)
-- [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
 - [A wide rule's waste was underbooked](bug-wide-rule-waste-is-underbooked.md)
 
 ### Holds, stages and interlocks
@@ -313,12 +316,12 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
 - [A hold that had ended came back](bug-ended-hold-returns.md)
 - [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
-- [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A hold was timed from its proposal](bug-hold-counted-from-proposal.md)
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
 - [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
+- [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A later stage waited for a spent device's lost acknowledgement](bug-later-stage-waits-long.md)
 - [A wiped bolt never moved, and the next stage said locked](bug-momentary-dropped.md)
 - [A `none` on a device stopped the leader while a `then` waited](bug-none-while-a-then-is-owed.md)
@@ -373,6 +376,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A detector whose end was heard late hid the next fire](bug-short-outage-hides-the-next-fire.md)
 - [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
+- [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
 - [Timers counted time that nobody saw](bug-timer-counts-blind-time.md)
 - [A timer started again at a break that never was](bug-timer-restarts-at-a-break-that-never-was.md)
 - [A `when for` timer ran out early](bug-timer-runs-out-early.md)
@@ -390,9 +394,12 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A timer counted another building's power cut](bug-when-for-misses-a-power-cut.md)
 - [A `when for` that passed from one detector to the next was missed in silence](bug-when-for-over-two-detectors-is-missed-in-silence.md)
 - [A `when for` with a second line missed a match in silence](bug-when-for-with-a-second-line-is-missed-in-silence.md)
+- [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
 
 ### Modbus and BACnet
 
+- [A renamed BACnet device took its own slots for an override](bug-bacnet-rename-leaves-an-override.md)
+- [A BACnet site was told to fill in wake periods](bug-bacnet-site-in-mid-upgrade.md)
 - [A fan stayed off after 10 s without power](bug-drive-locked-out-after-power-blip.md)
 - [A gateway without its files started a stopped fan](bug-gateway-data-follows-the-directory.md)
 - [Equipment whose files could not be made stayed out of service](bug-gateway-full-disk-leaves-equipment-out.md)
@@ -460,7 +467,6 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A device with many tuples was listed with old ones](bug-readings-lose-points-past-32-tuples.md)
 - [A device with no wake-up receiver and a very short period was never reached](bug-short-wake-period-never-met.md)
 - [A wide read was neither served nor refused](bug-wide-read-never-commits.md)
-- [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
 
 ### Replication and overload
 
@@ -582,8 +588,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One valid transaction froze its building's leader](bug-chained-lines-freeze-a-leader.md)
 - [A commit came after its sensor had been let go](bug-commit-outlives-its-sensor-lock.md)
 - [A transaction passed an older one, gave way to it and passed it again, without end](bug-convoy-passes-and-gives-way-for-ever.md)
+- [A foreign value under a hold was erased with no alarm](bug-covered-foreign-slot-is-erased.md)
 - [A deadline blamed the bag at which the last round was queued for a moment](bug-deadline-blames-a-moments-queue.md)
 - [A line that takes a token chose before the line above it](bug-early-line-chooses-first.md)
+- [A run of elections passed for an outage of all coordinators](bug-elections-pass-for-an-outage.md)
 - [`else` committed although its `if` had become true](bug-else-commits-while-its-if-is-true.md)
 - [`else` ran although the `if` could be true](bug-else-for-a-missing-tuple.md)
 - [An `else` committed although a `none` below a `get` had become false](bug-else-ignores-a-none-below-a-get.md)
@@ -608,6 +616,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Another gateway's stamp passed as fresh](bug-old-gateway-stamp-passes-as-fresh.md)
 - [A vote for the last leader's part counted for the next leader's](bug-old-ready-counts-for-new-part.md)
 - [An old vote made the leader's loop spin](bug-old-vote-between-late-steps.md)
+- [An operator's command refused a hold that outranks it](bug-operator-refuses-a-higher-slot.md)
 - [A rule that wrote a note beside what it reads was throttled as a loop](bug-own-note-throttles-a-rule.md)
 - [A branch in doubt blinds a sensor](bug-reader-in-doubt-blinds-a-sensor.md)
 - [Readers of one fan held up a `safety` rule (open)](bug-readers-of-a-fan-block-a-safety-rule.md)

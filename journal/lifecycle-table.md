@@ -9,7 +9,7 @@ No other cause had as many. Each field is carried through each path by hand, and
 | A row for each field, nested ones too | Most would only repeat their message's row. |
 | A row for each group of top-level fields that share a fate | Chosen: 39 rows for 118 fields and four kinds of file, by nine paths. |
 
-The table is [lifecycle.txt](../servers/coordinator/src/test/resources/lifecycle.txt). `LifecycleTableTest` fails on a field with no row, a row that lacks a path, or a named test
+The table is `servers/coordinator/src/test/resources/lifecycle.txt`. `LifecycleTableTest` fails on a field with no row, a row that lacks a path, or a named test
 that is gone. Of its first 351 cells, 193 name a test. The others were filled in from the code and the manual.
 
 `EveryFieldTest` covers three columns with no help from a field's author. It fills every field of a shard's state by reflection, five levels deep, and takes that through a snapshot,

@@ -200,3 +200,14 @@ class WithoutAClusterTest(unittest.TestCase):
         pages = pages_under(ROOT)
         self.assertLessEqual(set(PAGES), set(pages))
         self.assertEqual(broken_links(pages), [])
+
+    def test_the_known_issues_are_those_whose_tests_are_expected_to_fail(self):
+        sources = [source for source in ROOT.glob("*/*/src/test/**/*.java") if "known-bugs" not in source.parts]
+        expected = {name for source in sources for name in re.findall(r'@KnownBug\(\s*name = "([^"]+)"', source.read_text())}
+        listed = re.findall(r"^\| \[([\w.-]+)]", (ROOT / "docs/reference/known-issues.md").read_text(), re.M)
+        self.assertCountEqual(listed, expected)
+
+    def test_the_index_of_the_journal_lists_every_entry(self):
+        listed = re.findall(r"]\(([^)/]+)\)", (ROOT / "journal/README.md").read_text())
+        missing = {entry.name for entry in ROOT.glob("journal/*.md")} - {"README.md", *listed}
+        self.assertFalse(missing, "add a line for each to journal/README.md")
