@@ -145,3 +145,20 @@ Two more changes came of that cell's trace. Briefs were retimed only in frames o
 
 **What is left on far links** is mostly cells with 12 or more firings a second, nearly twice the mean. Their votes and reports alone take half of the channel, outcomes a third, and needless repeats the rest.
 Holding back firings of events there made it worse (88 unserved against 50), and so did frames further apart.
+
+## Twelve more sites
+
+These are simulated from seed 84001, without the second pass, and after [windows were pressed](bug-windows-are-missed-in-a-busy-cell.md). Waits are pooled. Charge and half applied are means of the sites.
+Nothing was made faster for devices with a receiver, so the difference from seed 73001 is one of sites: twelve do not settle a p99 to better than a tenth.
+
+| case | cells | figure | measured | target |
+|---|---|---|---|---|
+| the peak | 21 | p99; p50, ms | 222; **62.8** | 230; 62 |
+| | | charge, µC | 935 | 950 |
+| `--load 1.6` | 7 | p99, ms | 304 | 315 |
+| `--far` | 7 | within 1 s; served | 95.2%; **99.2%** | 90%; 99.9% |
+| `--radio csma` | 7 | p99, ms | 507 | 520 |
+| `--burst 150ms` | 7 | p99; half applied, ms | 739; 303 | 780; 350 |
+| `crowded-alarm --far` | | the slowest alarm, s | 6.4 | 7 |
+| no wake-up receivers | 4 | charge, times that with them | **6.1** | 5.5 |
+| the same at `--load 0.1` | 4 | | 9.9 | 13.5 |
