@@ -11,6 +11,7 @@ import urllib.request
 from campus import Program, until
 
 LOOPBACK = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+TAB, ENTER, ESCAPE = "\ue004", "\ue007", "\ue00c"
 
 
 class Refused(Exception):
@@ -19,16 +20,18 @@ class Refused(Exception):
 
 class Browser:
     def __init__(self, scratch):
+        self.downloads = scratch / "downloads"
         self.driver = Program(scratch / "chromedriver.log", ["chromedriver", "--port=0"])
         try:
             port = self.driver.printed(r"successfully on port (\d+)")[1]
             self.url = f"http://127.0.0.1:{port}/session"
-            flags = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+            flags = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--lang=en-US", "--disable-sync",
                      "--disable-background-networking", "--disable-component-update", "--window-size=1320,1150",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", f"--user-data-dir={scratch}/profile"]
             if os.geteuid() == 0:
                 flags.append("--no-sandbox")
-            wanted = {"goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags},
+            saving = {"download.default_directory": str(self.downloads), "profile.default_content_setting_values.automatic_downloads": 1}
+            wanted = {"goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags, "prefs": saving},
                       "goog:loggingPrefs": {"browser": "SEVERE"}}
             self.url += "/" + self.call("", {"capabilities": {"alwaysMatch": wanted}})["sessionId"]
         except BaseException:
@@ -72,6 +75,21 @@ class Browser:
 
     def type(self, selector, text):
         self.act(selector, "value", {"text": text})
+
+    def enter(self, selector):
+        """Gives the element the focus, and presses Enter."""
+        self.type(selector, ENTER)
+
+    def keys(self, *texts):
+        """Types wherever the focus is."""
+        steps = [{"type": move, "value": key} for key in "".join(texts) for move in ("keyDown", "keyUp")]
+        self.call("/actions", {"actions": [{"type": "key", "id": "keyboard", "actions": steps}]})
+
+    def take_download(self):
+        (file,) = until("a download", lambda: [file for file in self.downloads.glob("*.csv") if file.stat().st_size])
+        text = file.read_bytes().decode()
+        file.unlink()
+        return text
 
     def act(self, selector, action, body):
         def attempt():

@@ -28,8 +28,10 @@ class ConsoleTest(DemoCase):
         self.browser.type("#token", token + "\n")
 
     def visit(self, page):
-        self.browser.click(f"nav a[href='#{page}']")
-        self.browser.await_text("nav a[aria-current]", "(?i)" + page[:4])
+        if not self.browser.texts(f"#pages a[href='#{page}']") and self.browser.texts("#more"):
+            self.browser.click("#more")
+        self.browser.click(f"#pages a[href='#{page}']")
+        self.browser.await_text("#pages a[aria-current]", "(?i)" + page[:4])
 
     def picture(self, name):
         if folder := os.environ.get("SCREENSHOTS"):
@@ -143,15 +145,13 @@ class ConsoleTest(DemoCase):
         self.visit("alarms")
         self.browser.await_text("tbody", re.escape(MARKUP))
         self.assertEqual(self.browser.texts("#page img, #page b"), [])
-        self.browser.click("[data-action=acknowledge]")
-        self.browser.await_text("#trouble", "needs the role operator")
+        self.assertEqual(self.browser.texts("#page button"), [])
         self.picture("alarms")
         self.sign_in(self.token)
         self.visit("alarms")
         self.browser.click("[data-action=acknowledge]")
         self.browser.await_text(".acknowledged", r"admin\s.*" + re.escape(MARKUP))
         self.assertEqual(self.browser.texts("#page img, #page b"), [])
-        self.expect_errors("acknowledge .* 403")
 
     def test_a_condition_that_is_acknowledged_stays_listed_with_its_mark_until_it_clears(self):
         self.visit("rules")
@@ -168,7 +168,7 @@ class ConsoleTest(DemoCase):
         self.assertNotIn("disabled", [alarm["kind"] for alarm in self.rouse("alarms")["alarms"]])
 
     def test_a_second_click_acknowledges_no_second_alarm_and_counts_are_shown(self):
-        for text in ("pair one", "pair two"):
+        for text in ("pair two", "pair one"):
             self.rouse("txn", 'none b01/c01/lab-2/state ("x")', f'alarm "{text}"')
         self.visit("alarms")
         self.browser.type("#search", "no alarm has these words")
@@ -177,7 +177,7 @@ class ConsoleTest(DemoCase):
         self.browser.await_text(".alarms tbody", r"(?s)^[^\n]*pair one[^\n]*\t1\t.*pair two")
         self.browser.mouse("[data-action=acknowledge]", clicks=3, pause_ms=700)
         self.browser.await_text(".acknowledged", "pair one")
-        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledged", "Acknowledge"])
+        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledged", "Acknowledge", "Shelve"])
         self.assertEqual(self.browser.evaluate("document.activeElement.textContent"), "Acknowledged")
         (left,) = [alarm for alarm in self.rouse("alarms")["alarms"] if "pair" in alarm["text"]]
         self.browser.mouse("#search", clicks=1)
@@ -235,16 +235,12 @@ class ConsoleTest(DemoCase):
     def unserved(self):
         return [(alarm["subject"], alarm["since"]) for alarm in self.rouse("alarms")["alarms"] if alarm["kind"] == "unserved"]
 
-    def test_when_its_coordinator_is_frozen_the_console_links_to_the_others(self):
+    def test_when_its_coordinator_is_frozen_the_console_goes_on_at_another(self):
         self.browser.await_text("#page a[href^='http']", r"(?s)coordinator-2.*coordinator-3")
         frozen = int(self.told(r"coordinator-1 +pid (\d+)"))
         os.kill(frozen, signal.SIGSTOP)
         try:
-            self.browser.await_text("#trouble", "does not answer.* coordinator-2 coordinator-3")
-            self.picture("unanswered")
-            self.browser.click("#trouble a")
-            self.browser.type("#token", self.token + "\n")
-            self.browser.await_text("#node", "coordinator-2")
+            self.browser.await_text("#node", "coordinator-[23]")
             self.browser.await_text(".tiles", "2 of 3")
             self.browser.await_text(".tile.bad", r"0\s+failures to spare")
             self.browser.await_text(".stack", r"coordinator-3\s+up\s+\d+ of \d+\s+no")

@@ -1,16 +1,21 @@
 """The console's own files in Chromium, against a coordinator whose answers the test scripts."""
 
 import json
+import re
+import subprocess
 import tempfile
 import threading
 import unittest
+import zipfile
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from browser import Browser
-from campus import ROOT, until
+from campus import ROOT, ROUSE, until
 
 FILES = ROOT / "servers/api/src/main/resources/org/rouse/api"
+CHARTS = re.search(r"uplot</artifactId>\s*<version>(.*?)<", (ROOT / "pom.xml").read_text())[1]
+OPERATOR = {"name": "ann", "roles": ["operator"], "safety": False, "person": False, "owner": "client:ann"}
 HOLD = {"device": "b1/fan", "point": "speed", "value": 0, "owner": "smoke", "priority": "safety", "in_force": True,
         "since_us": 1, "until_us": None}
 
@@ -34,6 +39,8 @@ class Scripted(SimpleHTTPRequestHandler):
         super().__init__(*arguments, directory=FILES)
 
     def do_GET(self):
+        if self.path.startswith("/console/uPlot."):
+            self.directory, self.path = self.server.charts, self.path.removeprefix("/console")
         if not self.path.startswith("/v1/"):
             return super().do_GET()
         self.server.awake.wait()
@@ -43,7 +50,7 @@ class Scripted(SimpleHTTPRequestHandler):
     def do_POST(self):
         self.server.posts.append(json.loads(self.rfile.read(int(self.headers["content-length"]))))
         self.server.posts_end.wait()
-        self.answer(200, {})
+        self.answer(*self.server.reply(self.server.posts[-1]))
 
     def answer(self, code, content):
         self.send_response(code)
@@ -54,11 +61,15 @@ class Scripted(SimpleHTTPRequestHandler):
         pass
 
 
-class ConsoleStatesTest(unittest.TestCase):
+class ScriptedCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         scratch = tempfile.TemporaryDirectory(prefix="rouse-check-")
         cls.addClassCleanup(scratch.cleanup)
+        subprocess.run([ROUSE, "--version"], stdout=subprocess.DEVNULL, check=True)
+        with zipfile.ZipFile(next(ROOT.glob(f"target/builds/*/*uplot-{CHARTS}.jar"))) as jar:
+            jar.extractall(scratch.name)
+        cls.charts = f"{scratch.name}/META-INF/resources/webjars/uplot/{CHARTS}/dist"
         cls.browser = Browser(Path(scratch.name))
         cls.addClassCleanup(cls.browser.close)
 
@@ -66,7 +77,9 @@ class ConsoleStatesTest(unittest.TestCase):
         self.server = server = ThreadingHTTPServer(("127.0.0.1", 0), Scripted)
         server.handle_error = lambda *_: None  # The browser hangs up on a request that it has given up.
         server.awake, server.posts_end, server.posts = threading.Event(), threading.Event(), []
-        server.answers = {"status": status([], [alarm(2, "bed two")]), "actions": {"actions": []}, "holds": page([HOLD])}
+        server.answers = {"status": status([], [alarm(2, "bed two")]), "actions": {"actions": []}, "holds": page([HOLD]),
+                          "me": OPERATOR, "sign-in": {"available": False}}
+        server.charts, server.reply = self.charts, lambda body: (200, {})
         server.awake.set()
         threading.Thread(target=server.serve_forever).start()
         for step in server.server_close, server.shutdown, server.awake.set, server.posts_end.set:
@@ -80,6 +93,8 @@ class ConsoleStatesTest(unittest.TestCase):
     def stop_the_pages_clock(self):
         self.browser.evaluate("void (at => { performance.now = () => at; })(performance.now())")
 
+
+class ConsoleStatesTest(ScriptedCase):
     def test_a_drive_that_stands_elsewhere_is_shown_beside_its_command(self):
         fan = {"name": "b1/fan", "cell": "b1/gw", "health": "override", "locks": 0, "pending": 0, "sampled_us": 1, "holds": [],
                "tuples": [["speed", 20], ["run", True]], "outputs": [["speed", 80], ["run", True]],
@@ -105,7 +120,7 @@ class ConsoleStatesTest(unittest.TestCase):
         self.show("alarms", "bed two")
         self.stop_the_pages_clock()
         self.browser.type("#search", "two")
-        until("the search", lambda: len(self.browser.texts(".alarms button")) == 1)
+        until("the search", lambda: len(self.browser.texts(".alarms tbody tr")) == 1)
 
         self.browser.evaluate("document.querySelector('[data-building=b2]').click()")
         self.browser.await_text("#trouble", "nothing was done")
@@ -125,9 +140,9 @@ class ConsoleStatesTest(unittest.TestCase):
         self.show("alarms", "bed two")
         self.browser.mouse("[data-building=b1]")
         self.browser.type("#search", "two")
-        until("the search", lambda: self.browser.texts(".alarms [data-action]") == ["Acknowledge"])
+        until("the search", lambda: self.browser.texts(".alarms [data-action]") == ["Acknowledge", "Shelve"])
 
-        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledge"])
+        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledge", "Shelve"])
 
     def test_a_released_hold_under_the_pointer_is_not_in_force(self):
         self.show("holds", "in force")
@@ -247,14 +262,14 @@ class ConsoleStatesTest(unittest.TestCase):
         dead = alarm("c1", "no gateway serves this cell") | {"kind": "unserved", "clears_itself": True, "since": "2029-01-01T00:00:00Z"}
         self.server.answers["status"] = status(raised, [dead])
 
-        self.show("alarms", r"(?s)no gateway serves this cell.*bed 52\..*bed 250\..*200 of 251")
+        self.show("alarms", r"(?s)no gateway serves this cell.*bed 250\..*bed 52\..*200 of 251")
 
     def test_an_acknowledged_alarm_whose_cause_lasts_stays_and_says_who_acknowledged_it(self):
         marked = {"acknowledged": True, "acknowledged_by": "ann", "acknowledged_at": "2030-01-02T03:04:05Z"}
         self.server.answers["status"] = status([alarm(1, "too warm") | marked], [])
 
         self.show("alarms", r"(?s)too warm.*Acknowledged by ann")
-        self.assertEqual(self.browser.texts(".alarms [data-action]"), [])
+        self.assertEqual(self.browser.texts(".alarms [data-action]"), ["Shelve"])
 
     def test_an_alarm_that_a_restore_opens_again_can_be_acknowledged_again(self):
         self.server.posts_end.set()

@@ -91,7 +91,7 @@ final class Inspections {
     }
 
     void settings(Call call) {
-        list(call, View.SETTINGS, Inspection::getSettingsList, Comparator.comparing(SettingRow::getName), "after");
+        list(call, View.SETTINGS, Inspection::getSettingsList, Comparator.comparing(SettingRow::getName), "after", "under");
     }
 
     void locks(Call call) {
@@ -122,7 +122,7 @@ final class Inspections {
     }
 
     void points(Call call, PointUnits units) {
-        RequestFields query = listQuery(call, "after", "after_point", "under");
+        RequestFields query = listQuery(call, "after", "after_point", "under", "point");
         call.await(
                 units.lookUp(),
                 known -> list(
@@ -294,6 +294,7 @@ final class Inspections {
                 .setAfter(bounded("after", query.optionalText("after")))
                 .setChangedWithinMs(query.number("changed_within_ms", 0, LONGEST_WITHIN_MS))
                 .setUnder(zone(query))
+.setPoint(bounded("point", query.optionalText("point")))
                 .setAfterPoint(bounded("after_point", query.optionalText("after_point")))
                 .setDueWithinMs(query.number("due_within_ms", 0, LONGEST_DUE_MS))
                 .setLimit(limit + 1);

@@ -302,6 +302,7 @@ paths:
         - {$ref: "#/components/parameters/Rows"}
         - {$ref: "#/components/parameters/Under"}
         - {name: after, in: query, description: The last device of the page before., schema: {type: string, maxLength: 500}}
+        - {name: point, in: query, description: Only points of this name., schema: {type: string, maxLength: 500}}
         - {name: after_point, in: query, description: The last point of the page before., schema: {type: string, maxLength: 500}}
       responses:
         "200":
@@ -864,6 +865,7 @@ components:
       properties:
         dates: {type: string}
         hours: {type: string}
+        declared: {type: boolean, description: "It stands in the site's files, so only an edit removes it."}
     SettingChange:
       type: object
       required: [key, name, why]

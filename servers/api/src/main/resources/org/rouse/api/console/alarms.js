@@ -1,9 +1,17 @@
-import {post} from './api.js';
-import {badge, card, note, tag} from './dom.js';
+import {get, post, Unanswered} from './api.js';
+import {ask, REASON} from './dialog.js';
+import {badge, card, link, note, tag} from './dom.js';
 import {count, dateAndTime} from './format.js';
+import {order} from './outcomes.js';
+import {isWithin, mayOperate} from './person.js';
+import {button} from './presses.js';
 import {acknowledged} from './recalled.js';
 import {steady, table} from './table.js';
 
+const HOUR_MS = 3_600_000;
+const SHELF_HOURS = [[1, '1 hour'], [4, '4 hours'], [8, '8 hours'], [12, '12 hours'], [24, '24 hours'], [72, '3 days'], [168, '7 days'], [744, '31 days']];
+const TONES = new Map([['critical', 'worst'], ['high', 'bad'], ['medium', 'warn'], ['low', 'quiet']]);
+const OF_A_DEVICE = ['limit', 'silent', 'fault', 'override', 'low-battery', 'battery', 'mismatch', 'out-of-service', 'overdue'];
 const MOST_ROWS = 200;
 const TO_LEAVE_THE_PAGE_MS = 5000;
 const UNSEEN = 'none of its coordinators can be reached, so its buildings and their alarms cannot be seen from here';
@@ -19,61 +27,108 @@ const idOf = ({building, id}) => `${building}:${id}`;
 const keyOf = alarm => alarm.id && !alarm.clears_itself ? idOf(alarm)
   : `${alarm.kind} ${alarm.subject} ${alarm.kind === 'waiting' ? alarm.text : ''}`;
 
-const byUrgency = (one, other) => WIDE_KINDS.includes(other.kind) - WIDE_KINDS.includes(one.kind)
-  || Boolean(one.acknowledged) - Boolean(other.acknowledged);
-const byAge = (one, other) => (Date.parse(one.since) || 0) - (Date.parse(other.since) || 0);
+const rank = alarm => [!WIDE_KINDS.includes(alarm.kind), Boolean(alarm.acknowledged),
+  [...TONES.keys()].indexOf(alarm.severity), alarm.since ? -Date.parse(alarm.since) : Number.MIN_SAFE_INTEGER];
 
-/** The most urgent and newest that fit. A new one goes below those of its urgency, so that it moves few buttons. */
-const onThePage = found => [...found].sort((one, other) => byUrgency(one, other) || byAge(other, one)).slice(0, MOST_ROWS)
-  .sort((one, other) => byUrgency(one, other) || byAge(one, other));
+/** In the order of `rouse alarms`. */
+const mostUrgentFirst = found => found.map(alarm => [rank(alarm), alarm])
+  .sort(([one], [other]) => one.map((part, index) => part - other[index]).find(Boolean) ?? 0).map(([, alarm]) => alarm);
 
-/** A cell that spans buildings is one alarm. */
+/** The zone or device that an alarm is about. A rule's or a limit's name has it after a colon. */
+const placeOf = ({subject, building}) =>
+  [subject, subject.slice(subject.indexOf(':') + 1)].find(name => isWithin(name, building)) ?? building;
+
+/** Those that are not shelved. A cell that spans buildings is one alarm. */
 export function openAlarms(status) {
   const alarms = new Map();
   for (const {name, leader, site, out_of_reach: isFar, waiting_for: text, alarms: own} of status.buildings) {
     const cause = isFar ? {kind: 'out-of-reach', subject: site ?? 'data-centres', text: UNSEEN} : {kind: 'leaderless', subject: name, text};
-    const leaderless = {...cause, since: null, id: null, count: 1};
+    const leaderless = {...cause, severity: 'critical', since: null, id: null, count: 1};
     for (const alarm of leader === null ? [leaderless] : own) {
       const placed = {...alarm, building: name};
       const known = alarms.get(keyOf(placed));
       alarms.set(keyOf(placed), !known || (alarm.acknowledged && !known.acknowledged) ? placed : known);
     }
   }
-  return [...alarms.values()];
+  return [...alarms.values()].filter(alarm => !alarm.shelved);
 }
 
-export async function acknowledge({building, id}) {
-  const key = idOf({building, id});
+/** An acknowledgement has no key. So before it is sent again, this makes sure that it cannot take a raising that nobody has seen. */
+async function requireUnchanged(alarm) {
+  const {alarms: open} = (await get('status')).buildings.find(({name, leader}) => name === alarm.building && leader !== null) ?? {};
+  if (!open) {
+    throw new Unanswered();
+  }
+  if (open.some(now => now.id === alarm.id && !now.acknowledged && now.count !== alarm.count)) {
+    throw new Error('the alarm has been raised again meanwhile. Look at it, and acknowledge it anew.');
+  }
+}
+
+async function acknowledge(alarm) {
+  const [key, {building, id}] = [idOf(alarm), alarm];
+  let tries = 0;
   if (!taken.has(key)) {
     taken.add(key);
     confirmed.delete(key);
-    await post('alarms/acknowledge', {building, id}).catch(failure => {
-      taken.delete(key);
-      throw failure;
+    await order({title: `Acknowledge ${alarm.subject}`}, async () => {
+      if (tries++ > 0) {
+        await requireUnchanged(alarm);
+      }
+      const answer = await post('alarms/acknowledge', {building, id});
+      confirmed.add(key);
+      return answer;
     });
-    confirmed.add(key);
-    setTimeout(() => taken.delete(key), TO_LEAVE_THE_PAGE_MS);
+    setTimeout(() => taken.delete(key), confirmed.has(key) ? TO_LEAVE_THE_PAGE_MS : 0);
   }
 }
 
-/** It stays a button when its alarm has gone, so that the focus stays too and the row keeps its height. */
-function button(alarm, {buildings}) {
+const shelve = ({building, id, kind, subject}) => ask({
+  title: `Shelve ${subject}`,
+  about: `No alarm of the kind ${kind} and this subject calls anybody until the time is up, even one that closes and opens again.`,
+  fields: [{name: 'hours', label: 'For', options: SHELF_HOURS, value: '8'}, REASON],
+  verb: 'Shelve',
+  submit: ({hours, why}, reopen) => order({title: `Shelve ${subject} for ${hours} h`, reopen},
+    () => post('alarms/shelve', {building, id, for_ms: hours * HOUR_MS, why})),
+});
+
+const unshelve = ({building, id, subject}) => order({title: `Unshelve ${subject}`}, () => post('alarms/unshelve', {building, id}));
+
+const alarmButton = (label, alarm, press) => alarm.id && mayOperate(placeOf(alarm))
+  && button(label, alarm.subject, () => press(alarm), {'data-building': alarm.building, 'data-id': alarm.id});
+const spent = label => tag('button', {'aria-disabled': true}, label);
+
+/** They stay buttons when their alarm has gone, so that the focus stays too and the row keeps its height. */
+function buttons(alarm, {buildings}) {
   if (alarm.gone) {
-    const unheard = buildings.some(({name, leader}) => name === alarm.building && leader === null);
-    const fate = confirmed.has(idOf(alarm)) ? 'Acknowledged' : unheard ? 'Unknown' : 'Gone';
-    return alarm.id ? tag('button', {'aria-disabled': true}, fate) : fate;
+    const home = buildings.find(({name}) => name === alarm.building);
+    const fate = confirmed.has(idOf(alarm)) ? 'Acknowledged' : home?.leader === null ? 'Unknown'
+      : home?.alarms.some(({id, shelved}) => id === alarm.id && shelved) ? 'Shelved' : 'Gone';
+    return alarm.id ? spent(fate) : fate;
   }
-  if (alarm.acknowledged) {
-    return tag('button', {'aria-disabled': true}, 'Acknowledged');
-  }
-  return alarm.id
-    && tag('button', {'data-action': 'acknowledge', 'data-building': alarm.building, 'data-id': alarm.id}, 'Acknowledge');
+  return [alarm.acknowledged ? spent('Acknowledged') : alarmButton('Acknowledge', alarm, acknowledge), alarmButton('Shelve', alarm, shelve)];
 }
+
+function shelf(cluster, fits) {
+  const rows = cluster.buildings.flatMap(({name, alarms: open, shelvings = []}) => shelvings.map(one =>
+    ({...one, building: name, text: open.find(alarm => alarm.shelved?.id === one.id)?.text ?? 'not open now'})))
+    .filter(one => fits(`${one.kind} ${one.subject} ${one.text}`));
+  return rows.length > 0 && card('Shelved', table([
+    ['Subject', one => [badge(one.kind), ' ', one.subject]],
+    ['What is wrong', one => one.text, 'wide'],
+    ['By', one => one.by],
+    ['Until', one => dateAndTime(one.until)],
+    ['Reason', one => one.why],
+    ['', one => alarmButton('Unshelve', one, unshelve), 'buttons'],
+  ], rows.slice(0, MOST_ROWS), '', 'shelf'), leftOut(rows));
+}
+
+const leftOut = rows => rows.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(rows.length)}. Search to find the others.`);
 
 const story = alarm => [
   alarm.text,
   alarm.latest_text && note(`Latest: ${alarm.latest_text}`),
-  alarm.shelved && note(`Shelved by ${alarm.shelved.by} until ${dateAndTime(alarm.shelved.until)}: ${alarm.shelved.why}`),
+  alarm.active === false && note('It has returned to normal.'),
+  alarm.escalated_to && note(`Escalated to ${alarm.escalated_to}.`),
   alarm.unconfirmed && note('Unconfirmed since a change of leader.'),
   alarm.acknowledged && note(`Acknowledged by ${alarm.acknowledged_by}, ${dateAndTime(alarm.acknowledged_at)}. Its cause lasts.`),
 ];
@@ -89,15 +144,17 @@ export const alarms = {
     return [
       card(null,
         table([
-          ['Kind', alarm => badge(alarm.kind), 'kind'],
-          ['Subject', alarm => alarm.subject, 'subject'],
+          ['Severity', alarm => [badge(alarm.severity, TONES.get(alarm.severity)), note(alarm.kind)], 'kind'],
+          ['Subject', alarm => OF_A_DEVICE.includes(alarm.kind) ? link('points', placeOf(alarm), alarm.subject) : alarm.subject, 'subject'],
           ['What is wrong', story],
           ['Since', alarm => dateAndTime(alarm.since), 'since'],
           ['Times', alarm => alarm.id && !alarm.clears_itself && count(alarm.count), 'number times'],
-          ['', alarm => button(alarm, cluster), 'number action'],
-        ], steady(memory, onThePage(found), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
-        found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the older ones.`)),
-      note('An alarm stays open while its cause lasts, even when acknowledged. One with a count of times also waits for an operator; the others clear by themselves.'),
+          ['', alarm => buttons(alarm, cluster), 'buttons'],
+        ], steady(memory, mostUrgentFirst(found).slice(0, MOST_ROWS), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
+        leftOut(found)),
+      note('Those of a whole building or cell come first, then those that nobody has acknowledged, the worst and newest first. '
+        + 'An alarm stays open while its cause lasts, even when acknowledged. One with a count of times also waits for an operator; the others clear by themselves.'),
+      shelf(cluster, fits),
       acknowledged(memory, fits),
     ];
   },

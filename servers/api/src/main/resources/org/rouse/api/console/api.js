@@ -2,6 +2,10 @@
 
 const KEY = 'rouse-token';
 const PATIENCE_MS = 8000;
+const VALUES = new Set(['value', 'base', 'standing', 'declared', 'min', 'mean', 'max']);
+/** The coordinator that served the page, under whatever path a proxy has put it. */
+export const HOME = '..';
+let inUse = HOME;
 
 export class Unanswered extends Error {
   message = 'This coordinator does not answer, so what you see is old.';
@@ -14,40 +18,49 @@ export class Rejected extends Error {
   }
 }
 
+/** Whether a failure says nothing of the request, which may or may not have been carried out. */
+export const isPassing = failure => failure instanceof Unanswered || failure.status >= 500 || failure.status === 429;
+
 export const isSignedIn = () => sessionStorage.getItem(KEY) !== null;
-export const signOut = () => sessionStorage.removeItem(KEY);
+export const forgetToken = () => sessionStorage.removeItem(KEY);
+export const serverInUse = () => inUse;
+export const useServer = url => { inUse = url; };
 
 export function signIn(token) {
-  if (!/^[!-~]{1,500}$/.test(token)) {
+  if (!/^[!-~]{1,4000}$/.test(token)) {
     throw new Error('That is not a token: a token is one word of letters, digits and signs.');
   }
   sessionStorage.setItem(KEY, token);
 }
 
-export function get(path, query = {}) {
+export function get(path, query = {}, server = inUse) {
   const given = Object.entries(query).filter(([, value]) => value);
-  return send(`${path}?${new URLSearchParams(given)}`, {});
+  return send(`${server}/v1/${path}?${new URLSearchParams(given)}`, {}, {});
 }
 
-export const post = (path, body) => send(path, {method: 'POST', body: JSON.stringify(body)});
+export const post = (path, body) =>
+  send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)}, {'rouse-by-hand': 'true'});
 
-async function send(path, options) {
-  const response = await fetch(`../v1/${path}`, {
-    ...options,
-    headers: {authorization: `Bearer ${sessionStorage.getItem(KEY)}`},
-    signal: AbortSignal.timeout(PATIENCE_MS),
-  }).catch(() => {
+async function send(url, options, headers) {
+  const token = isSignedIn() && {authorization: `Bearer ${sessionStorage.getItem(KEY)}`};
+  let response, answer;
+  try {
+    response = await fetch(url, {...options, headers: {...headers, ...token}, signal: AbortSignal.timeout(PATIENCE_MS)});
+    answer = response.status === 204 ? {} : JSON.parse(await response.text(), keepLongNumbers);
+  } catch (lostOrFromAProxy) {
     throw new Unanswered();
-  });
-  const answer = JSON.parse(await response.text(), keepLongNumbers);
+  }
   if (!response.ok) {
     throw new Rejected(response.status, answer.message);
   }
   return answer;
 }
 
-/** A field of a tuple, or the value of a hold, may have more digits than a JavaScript number. */
+/** A field of a tuple, or the value of a point, may have more digits than a JavaScript number. */
 function keepLongNumbers(key, value, context) {
-  const isField = key === 'value' || /^\d+$/.test(key);
-  return isField && typeof value === 'number' && context ? {digits: context.source} : value;
+  const isField = VALUES.has(key) || /^\d+$/.test(key);
+  return isField && typeof value === 'number' ? {digits: context?.source ?? String(value)} : value;
 }
+
+const withLongNumbers = body => `{${Object.entries(body).filter(([, value]) => value !== undefined)
+  .map(([name, value]) => `"${name}":${value?.digits ?? JSON.stringify(value)}`)}}`;

@@ -1,8 +1,11 @@
-// Remembers where the other coordinators serve the console, for when this one no longer answers.
+// Remembers where the other coordinators serve the API, and goes on at one of them when this one no longer answers.
 
+import {get, HOME, serverInUse, useServer} from './api.js';
 import {tag} from './dom.js';
 
+const MOST_ASKED = 32;
 const urls = new Map();
+let moving = null;
 
 export const consoleLink = (name, url) => /^https?:\/\//.test(url ?? '')
   ? tag('a', {href: `${url}/console/${location.hash}`, rel: 'noreferrer'}, name)
@@ -17,6 +20,15 @@ export function remember(status) {
     .forEach(node => urls.set(node.name, node.url));
 }
 
+/** Moves to the first other coordinator that answers and is not cut off, and tells whether there was one. */
+export function moveOn() {
+  const others = [HOME, ...[...urls.values()].sort().slice(0, MOST_ASKED)].filter(url => url !== serverInUse());
+  moving ??= Promise.any(others.map(async url => (await get('status', {}, url)).cut_off ? Promise.reject() : url))
+    .then(useServer).then(() => true, () => false).finally(() => { moving = null; });
+  return moving;
+}
+
+/** For a page that may not call the others: it came through a proxy, or under another name than the cluster's own. */
 export function otherConsoles() {
   const links = [...urls].map(([name, url]) => [' ', consoleLink(name, url)]);
   return links.length > 0 ? [' Go on at', links] : ' Any other serves the same console.';

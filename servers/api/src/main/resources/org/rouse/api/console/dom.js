@@ -7,24 +7,23 @@ export function tag(name, attributes, ...children) {
     ? document.createElementNS('http://www.w3.org/2000/svg', name)
     : document.createElement(name);
   Object.entries(attributes).forEach(([key, value]) => element.setAttribute(key, value));
-  element.append(...children.flat(Infinity).filter(child => child !== null && child !== false));
+  element.append(...children.flat(Infinity).filter(child => ![null, undefined, false, ''].includes(child)));
   return element;
 }
 
-export const link = (page, name) => tag('a', {href: `#${page}/${encodeURIComponent(name)}`}, name);
+export const link = (page, name, text = name) => tag('a', {href: `#${page}/${encodeURIComponent(name)}`}, text);
 export const searchLink = (page, search, text) => tag('a', {href: `#${page}?${new URLSearchParams({search})}`}, text);
 export const note = (...text) => tag('p', {class: 'note'}, text);
 export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}, title), body);
 
-const GOOD = ['ok', 'up', 'committed', 'met', 'enabled'];
+const GOOD = ['ok', 'up', 'committed', 'met', 'enabled', 'applied', 'on', 'saved', 'done'];
 const BAD = ['down', 'aborted', 'refused', 'overdue', 'dropped', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
-  'unserved', 'unreachable', 'unheard', 'radio', 'halted', 'safety', 'raised', 'missed', 'repeat', 'blocked', 'unworkable', 'error'];
-const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service'];
+  'unserved', 'unreachable', 'unheard', 'radio', 'halted', 'safety', 'raised', 'missed', 'repeat', 'blocked', 'unworkable', 'error',
+  'critical', 'high', 'failed'];
+const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service', 'off', 'sending'];
 
-export function badge(word) {
-  const tone = GOOD.includes(word) ? 'good' : BAD.includes(word) ? 'bad' : QUIET.includes(word) ? 'quiet' : 'warn';
-  return word ? tag('span', {class: `badge ${tone}`}, word) : null;
-}
+const toneOf = word => GOOD.includes(word) ? 'good' : BAD.includes(word) ? 'bad' : QUIET.includes(word) ? 'quiet' : 'warn';
+export const badge = (word, tone = toneOf(word)) => word ? tag('span', {class: `badge ${tone}`}, word) : null;
 
 /** Changes only what differs, so that a refresh does not swallow a click, the focus or a selection. */
 export function update(shown, wanted) {
@@ -33,14 +32,15 @@ export function update(shown, wanted) {
     const old = shown.childNodes[index];
     if (!old) {
       shown.append(child);
-    } else if (old.isEqualNode(child)) {
-      return;
     } else if (old.nodeName === child.nodeName && old.nodeType === Node.ELEMENT_NODE) {
       old.getAttributeNames().filter(name => !child.hasAttribute(name)).forEach(name => old.removeAttribute(name));
       child.getAttributeNames().filter(name => old.getAttribute(name) !== child.getAttribute(name))
         .forEach(name => old.setAttribute(name, child.getAttribute(name)));
-      update(old, child);
-    } else {
+      old.press = child.press;
+      if (!old.drawsItself) {
+        update(old, child);
+      }
+    } else if (!old.isEqualNode(child)) {
       old.replaceWith(child);
     }
   });

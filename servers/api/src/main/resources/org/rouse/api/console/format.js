@@ -9,6 +9,8 @@ export function useZone(name) {
       name: timeZone,
       clock: new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium', timeZone}),
       full: new Intl.DateTimeFormat('en-GB', {dateStyle: 'medium', timeStyle: 'medium', timeZone}),
+      parts: new Intl.DateTimeFormat('en-GB', {year: 'numeric', month: '2-digit', day: '2-digit', hour: '2-digit', minute: '2-digit',
+        second: '2-digit', fractionalSecondDigits: 3, hourCycle: 'h23', timeZoneName: 'longOffset', timeZone}),
     });
     try {
       zone = formats(name);
@@ -19,6 +21,15 @@ export function useZone(name) {
   return zone.name;
 }
 useZone('UTC');
+
+export const zoneName = () => zone.name;
+
+/** The time as a spreadsheet takes it, and the offset, which tells apart the two equal hours when summer time ends. */
+export function localTime(ms) {
+  const {year, month, day, hour, minute, second, fractionalSecond, timeZoneName} =
+    Object.fromEntries(zone.parts.formatToParts(ms).map(({type, value}) => [type, value]));
+  return [`${year}-${month}-${day} ${hour}:${minute}:${second}.${fractionalSecond}`, `UTC${timeZoneName.slice('GMT'.length) || '+00:00'}`];
+}
 
 export const count = number => NUMBER.format(number);
 export const clock = us => us === null ? '' : zone.clock.format(us / 1000);
@@ -41,4 +52,23 @@ export function ago(us, nowUs) {
   return us === null ? '' : s < 2 ? 'just now' : `${duration(s * 1000)} ago`;
 }
 
-export const tuple = fields => `(${fields.map(field => field?.digits ?? JSON.stringify(field)).join(', ')})`;
+/** A value as a person reads it. */
+export const plain = (value, unit) => value === null ? '' : `${value.digits ?? value}${unit ? ` ${unit}` : ''}`;
+
+/** A value as the rule language has it. */
+export const literal = value => typeof value === 'string' ? `"${value.replace(/[\\"]/g, '\\$&').replaceAll('\n', '\\n')}"` : plain(value);
+export const tuple = fields => `(${fields.map(literal).join(', ')})`;
+
+const UNITS = [['d', 86_400_000], ['h', 3_600_000], ['m', 60_000], ['s', 1000], ['ms', 1]];
+const written = ms => UNITS.filter(([, unitMs]) => ms % unitMs === 0).map(([unit, unitMs]) => ms / unitMs + unit)[0];
+const joined = (...parts) => parts.filter(Boolean).join('');
+
+/** These two have the words of the command line. */
+export const verdict = ({outcome, txn, reason, bag, detail}) =>
+  joined(outcome, txn && ` ${txn}`, reason && `: ${reason}`, bag && ` at ${bag}`, detail && ` (${detail})`);
+
+export const opText = ({held_by: holder, ...op}) => joined(
+  op.stage && 'then ', `${op.op} ${op.bag}`, op.tuple?.length && ` ${tuple(op.tuple)}`, op.for_ms && ` for ${written(op.for_ms)}`,
+  op.owner && ` as ${op.owner}`, op.priority && ` at the priority ${op.priority}`, op.preempts && ', for the safety put',
+  op.ends_nothing && ', which found no such hold and released nothing',
+  holder && joined(`, but the output stays held at ${literal(holder.value)}`, holder.owner && ` by ${holder.owner}`, ` at the priority ${holder.priority}`));

@@ -1,5 +1,6 @@
+import {releaseButton} from './commands.js';
 import {badge, link, searchLink, tag} from './dom.js';
-import {ago, between, clock, count, duration, percent, tuple} from './format.js';
+import {ago, between, clock, count, percent, tuple} from './format.js';
 import {list} from './list.js';
 import {pastDecisions} from './recalled.js';
 import {cause} from './timeline.js';
@@ -88,22 +89,25 @@ export const devices = list({
   about: 'This is what the log knows. An output that is held shows its hold, not its base value. Looking wakes no device.',
 });
 
+export const holdColumns = nowUs => [
+  ['Device', row => link('points', row.device)],
+  ['Held at', row => tuple([row.point, row.value]), 'code'],
+  ['Owner', owner],
+  ['Priority', row => row.priority],
+  ['State', row => row.gone ? UNLISTED : row.in_force ? 'in force' : 'below another'],
+  ['Began', row => ago(row.since_us, nowUs), 'number'],
+  ['Ends', row => row.until_us === null ? 'when released' : row.until_us > nowUs ? `in ${between(nowUs, row.until_us)}` : 'overdue', 'number'],
+  ['', row => !row.gone && releaseButton(row), 'buttons'],
+];
+
 export const holds = list({
   title: 'Holds',
   path: 'holds',
   hint: 'Device, point, priority or owner',
   key: row => [row.device, row.point, row.priority, row.owner].join(' '),
-  columns: nowUs => [
-    ['Device', row => link('why', row.device)],
-    ['Held at', row => tuple([row.point, row.value]), 'code'],
-    ['Owner', owner],
-    ['Priority', row => row.priority],
-    ['State', row => row.gone ? UNLISTED : row.in_force ? 'in force' : 'below another'],
-    ['Began', row => ago(row.since_us, nowUs), 'number'],
-    ['Ends', row => row.until_us === null ? 'when released' : row.until_us > nowUs ? `in ${between(nowUs, row.until_us)}` : 'overdue', 'number'],
-  ],
+  columns: holdColumns,
   ifEmpty: 'Nothing is held.',
-  about: 'An output stands at the newest of its most urgent holds. Only its owner or its time ends a hold.',
+  about: 'An output stands at the newest of its most urgent holds. A hold lasts until it is released or its time is up.',
 });
 
 export const cellColumns = [
@@ -123,29 +127,4 @@ export const cells = list({
   ifEmpty: 'The site has no cells.',
   about: 'Those without a gateway first, then the busiest. Channel use is the share of the last ten seconds or so for '
     + 'which the gateway reckons that the cell\'s data channel was busy. Above 60%, firings queue behind each other.',
-});
-
-const microamps = ua => `${ua.toFixed(1)} µA`;
-const isRule = payer => !payer.includes(' ') && payer !== 'clients';
-
-export const batteries = list({
-  title: 'Batteries',
-  path: 'batteries',
-  hint: 'Device or rule',
-  key: row => row.device,
-  columns: () => [
-    ['Device', row => [link('why', row.device), ' ', row.low && badge('low')]],
-    ['Estimated drain', row => microamps(row.estimated_ua), 'number'],
-    ['Against its allowance', row => [
-      tag('meter', {max: row.allowance_ua, high: 0.99 * row.allowance_ua, optimum: 0, value: row.estimated_ua}),
-      ` ${microamps(row.allowance_ua)}`]],
-    ['Mostly for', ({drained_by: payer, drained_share: share}) =>
-      payer && [isRule(payer) ? link('why', payer) : payer, ` (${percent(share)})`]],
-    ['Parts', row => count(row.parts), 'number'],
-    ['Samples', row => count(row.samples), 'number'],
-    ['Counted for', row => duration(row.counted_s * 1000), 'number'],
-  ],
-  ifEmpty: 'The site has no devices on batteries.',
-  about: 'Worst first. The drain is an estimate, from the parts and samples that the leader has counted since it took '
-    + 'over, averaged over at least ten minutes. It is not the device\'s own count. Only “low” comes from the device.',
 });

@@ -1,17 +1,26 @@
 // Shows the page that the address names, and asks for it again a second after each answer while the tab is in view.
 
-import {acknowledge, alarms, openAlarms} from './alarms.js';
-import {get, isSignedIn, signIn, signOut, Unanswered} from './api.js';
-import {otherConsoles, remember} from './coordinators.js';
+import {alarms, openAlarms} from './alarms.js';
+import {get, isPassing, isSignedIn, serverInUse, signIn, Unanswered} from './api.js';
+import {audit} from './audit.js';
+import {moveOn, otherConsoles, remember} from './coordinators.js';
+import {closeDialog} from './dialog.js';
 import {tag, update} from './dom.js';
 import {count, useZone} from './format.js';
 import {health} from './health.js';
-import {batteries, cells, devices, holds, locks, rules, transactions} from './lists.js';
+import {cells, devices, holds, locks, rules, transactions} from './lists.js';
+import {dropOutcomes} from './outcomes.js';
+import {forget, goToProvider, hasProvider, learnWhoIsSignedIn, me, returnFromProvider, signOut} from './person.js';
+import {point} from './point.js';
+import {points} from './points.js';
 import {wasSeen, watchingButtons} from './presses.js';
+import {settings} from './settings.js';
 import {timeline} from './timeline.js';
+import {batteries, links} from './upkeep.js';
 import {why} from './why.js';
 
-const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, holds, cells, batteries, alarms}));
+const PAGES = new Map(Object.entries(
+  {health, alarms, points, point, holds, settings, audit, batteries, links, devices, cells, rules, why, transactions, timeline, locks}));
 const REFRESH_MS = 1000;
 const LATE_MS = 3000;
 const TYPING_MS = 120;
@@ -43,25 +52,44 @@ function say(trouble, stayMs = 0) {
 
 function route() {
   const [, named, name, query] = location.hash.match(/^#?([^/?]*)\/?([^?]*)\??(.*)$/);
-  const search = new URLSearchParams(query).get('search') ?? '';
+  const params = new URLSearchParams(query);
+  const search = params.get('search') ?? '';
   const key = PAGES.has(named) ? named : 'health';
   const page = PAGES.get(key);
-  view = {page, name: new URLSearchParams(`name=${name}`).get('name'), search, cursors: history.state?.cursors ?? [], memory: {}};
-  the('#title').textContent = page.title(view.name);
-  document.title = `${page.title(view.name)} · Rouse`;
+  const followed = the('#page').contains(document.activeElement) && document.activeElement.getAttribute('href');
+  view = {page, name: new URLSearchParams(`name=${name}`).get('name'), params, search, cursors: history.state?.cursors ?? [], memory: {}, followed};
+  the('#title').textContent = page.title(view.name, params);
+  document.title = `${page.title(view.name, params)} · Rouse`;
   Object.assign(the('#search'), {value: search, hidden: !page.hint, placeholder: page.hint ?? ''});
   the('#page').replaceChildren();
-  document.querySelectorAll('nav a').forEach(tab => {
+  the('#more').ariaExpanded = false;
+  document.querySelectorAll('#pages a').forEach(tab => {
     tab.ariaCurrent = tab.hash === `#${page.section ?? key}` ? 'page' : null;
   });
   refreshIn(0);
 }
 
+/** This page's address with these parameters changed. An empty one is left out. */
+function address(changes) {
+  const query = new URLSearchParams(Object.entries({...Object.fromEntries(view.params), ...changes}).filter(([, value]) => value));
+  return location.hash.replace(/\?.*/, '') + (query.size > 0 ? `?${query}` : '');
+}
+
 /** Keeps the search in the address and the page of the list in its history entry, so that Back returns to both. */
-function look(search, cursors) {
-  Object.assign(view, {search, cursors, memory: {}});
-  const address = location.hash.replace(/\?.*/, '') + (search && `?${new URLSearchParams({search})}`);
-  history.replaceState({cursors}, '', address);
+function look(changes, cursors, inMs) {
+  history.replaceState({cursors}, '', address(changes));
+  const params = new URLSearchParams(location.hash.split('?')[1]);
+  Object.assign(view, {params, search: params.get('search') ?? '', cursors, memory: {}});
+  refreshIn(inMs);
+}
+
+/** A link that was followed is drawn anew, so the keyboard goes on from its like, or else from the title. */
+function restoreFocus() {
+  if (view.followed && document.activeElement === document.body) {
+    const alike = [...document.querySelectorAll('#page a[aria-current=true]')].find(link => link.getAttribute('href') === view.followed);
+    (alike ?? the('#title')).focus();
+  }
+  view.followed = null;
 }
 
 function refreshIn(ms) {
@@ -70,35 +98,65 @@ function refreshIn(ms) {
   timer = setTimeout(refresh, ms);
 }
 
+function showSignIn() {
+  the('#page').replaceChildren();
+  view.memory = {};
+  closeDialog();
+  dropOutcomes();
+  hasProvider().then(has => { the('#sign-in-provider').hidden = !has; }, () => refreshIn(LATE_MS));
+}
+
+const tryAnother = () => moveOn().then(hasMoved => {
+  if (hasMoved) {
+    clearLateness();
+    refreshIn(0);
+  }
+});
+
+function clearLateness() {
+  clearTimeout(lateTimer);
+  lateTimer = null;
+}
+
 async function refresh() {
-  ['nav', 'main', '#sign-out', '#node'].forEach(part => { the(part).hidden = !isSignedIn(); });
+  ['#pages', 'main', '#sign-out', '#node', '#who', '#skip'].forEach(part => { the(part).hidden = !isSignedIn(); });
   the('#sign-in').hidden = isSignedIn();
   if (!isSignedIn()) {
-    the('#page').replaceChildren();
-    return;
+    return showSignIn();
   }
-  const own = turn;
-  const status = get('status');
-  lateTimer ??= setTimeout(() => showTrouble(new Unanswered()), LATE_MS);
-  const shown = status.then(showStatus, () => {}).finally(() => {
-    clearTimeout(lateTimer);
-    lateTimer = null;
-  });
-  try {
-    if (zoneName === null) {
-      await shown;
+  const [own, {page, memory}] = [turn, view];
+  const [status, asked] = [get('status'), serverInUse()];
+  lateTimer ??= setTimeout(() => {
+    showTrouble(new Unanswered());
+    tryAnother();
+  }, LATE_MS);
+  const shown = status.then(showStatus, failure => {
+    if (isPassing(failure) && asked === serverInUse()) {
+      tryAnother();
     }
-    const nodes = await view.page.render({...view, status});
+  }).finally(clearLateness);
+  try {
+    await Promise.all([learnWhoIsSignedIn(), zoneName === null && shown]);
+    the('#who').textContent = `${me.name} (${me.roles.join(', ')})`;
+    if (performance.now() < memory.freshUntilMs && !the('#page.old, #page .gap')) {
+      await status;
+    } else {
+      const nodes = await page.render({...view, status, address, leafTo: cursors => look({}, cursors, 0)});
+      if (own === turn) {
+        watchingButtons(() => update(the('#page'), tag('div', {}, nodes)));
+        the('#page').classList.remove('old');
+        memory.freshUntilMs = performance.now() + (page.everyMs ?? 0);
+        restoreFocus();
+      }
+    }
     if (own === turn) {
-      watchingButtons(() => update(the('#page'), tag('div', {}, nodes)));
-      the('#page').classList.remove('old');
       say('');
     }
   } catch (failure) {
     if (own === turn) {
       showTrouble(failure);
       if (failure.status === 401) {
-        signOut();
+        forget();
       }
     }
   }
@@ -120,6 +178,9 @@ function showStatus(status) {
   isCutOff = status.cut_off;
   unseen = [...new Set(status.buildings.filter(building => building.out_of_reach).map(({site}) => site ? `the site ${site}` : 'the data centres'))];
   remember(status);
+  if (isCutOff) {
+    tryAnother();
+  }
 }
 
 /** Does what the user asked for, and shows the result or the reason why not. */
@@ -132,22 +193,28 @@ async function attempt(work) {
   refreshIn(0);
 }
 
-const ACTIONS = {
-  next: ({after}) => view.cursors.at(-1) === after || look(view.search, [...view.cursors, after]),
-  previous: () => look(view.search, view.cursors.slice(0, -1)),
-  acknowledge,
-};
-
 the('#page').addEventListener('click', ({target}) => {
-  if (target.dataset.action && !wasSeen(target)) {
+  if (target.press && !wasSeen(target)) {
     say('The page changed as you pressed, so nothing was done.', TROUBLE_STAYS_MS);
-  } else if (target.dataset.action) {
-    attempt(() => ACTIONS[target.dataset.action](target.dataset));
+  } else {
+    target.press?.();
   }
 });
-the('#search').addEventListener('input', ({target}) => {
-  look(target.value.trim(), []);
-  refreshIn(TYPING_MS);
+the('#page').addEventListener('change', ({target}) => {
+  if (target.validity.valid) {
+    look({[target.dataset.param]: target.value, last: ''}, [], TYPING_MS);
+  }
+});
+the('#search').addEventListener('input', ({target}) => look({search: target.value.trim()}, [], TYPING_MS));
+the('#outcomes').addEventListener('answered', () => refreshIn(0));
+the('#more').addEventListener('click', ({target}) => { target.ariaExpanded = target.ariaExpanded !== 'true'; });
+the('#skip').addEventListener('click', () => the('#title').focus());
+the('#sign-in-provider').addEventListener('click', () => attempt(goToProvider));
+document.addEventListener('keydown', event => {
+  if (event.key === '/' && !event.target.closest('input, dialog') && !the('#search').hidden) {
+    event.preventDefault();
+    the('#search').focus();
+  }
 });
 the('#sign-in').addEventListener('submit', event => {
   event.preventDefault();
@@ -156,10 +223,14 @@ the('#sign-in').addEventListener('submit', event => {
 });
 the('#token-file').addEventListener('change', ({target}) => {
   const [file] = target.files;
-  attempt(async () => signIn((await file.slice(0, 1000).text()).trim()));
+  attempt(async () => signIn((await file.slice(0, 5000).text()).trim()));
   target.form.reset();
 });
-the('#sign-out').addEventListener('click', () => attempt(signOut));
+the('#sign-out').addEventListener('click', () => {
+  attempt(signOut);
+  refreshIn(0);
+});
+await returnFromProvider().catch(failure => say(failure.message, TROUBLE_STAYS_MS));
 document.addEventListener('visibilitychange', () => refreshIn(0));
 addEventListener('hashchange', route);
 route();

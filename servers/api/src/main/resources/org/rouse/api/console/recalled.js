@@ -14,7 +14,7 @@ const HISTORY_EVERY_MS = 15_000;
 const LOOKING = 'Looking…';
 
 /** The last answer, or the reason why there is none. It asks again in the background when that is old. */
-function latest(memory, everyMs, ask) {
+export function latest(memory, everyMs, ask) {
   const state = memory.recalled ??= {answer: null, trouble: null, dueMs: 0};
   if (performance.now() >= state.dueMs) {
     const askedMs = performance.now();

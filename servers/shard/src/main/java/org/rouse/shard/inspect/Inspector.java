@@ -79,7 +79,7 @@ public final class Inspector {
 
     /** The answer waits for the commit of what it shows, but not for a barrier: looking must not write to the disks. */
     public void inspect(Inspect request, Consumer<ShardReply> reply) {
-        if (!tree.has(request.getUnder())) {
+        if (request.getView() != Inspect.View.SETTINGS && !tree.has(request.getUnder())) {
             reply.accept(ShardReply.newBuilder()
                     .setNotFound(tree.whyNoZone(request.getUnder()))
                     .build());

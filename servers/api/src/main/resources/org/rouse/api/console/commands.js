@@ -1,0 +1,101 @@
+// The forms that override and release an output, and that change a setpoint or a schedule.
+
+import {ask, REASON} from './dialog.js';
+import {literal, plain, tuple} from './format.js';
+import {transact} from './outcomes.js';
+import {mayOperate, me} from './person.js';
+import {button} from './presses.js';
+
+const LENGTHS = [['1m', '1 minute'], ['15m', '15 minutes'], ['1h', '1 hour'], ['2h', '2 hours'], ['4h', '4 hours'], ['8h', '8 hours'],
+  ['12h', '12 hours'], ['24h', '24 hours'], ['3d', '3 days'], ['7d', '7 days']];
+
+/** A comma is refused, since 1,500 is two different numbers. */
+function number(text, {min, max}) {
+  const [, sign, whole, fraction = ''] = text.replace('−', '-').match(/^(?:\+|(-))?(?=\.?\d)0*(\d*)(?:(\.\d+)|\.)?$/) ?? [];
+  if (whole === undefined) {
+    throw new Error('write digits alone, with a point for decimals, such as 21.5.');
+  }
+  const digits = `${sign ?? ''}${whole || 0}${fraction}`;
+  if (Number(digits) < Number(min?.digits) || Number(digits) > Number(max?.digits)) {
+    throw new Error(`${digits} is outside that range.`);
+  }
+  return {digits};
+}
+
+export const range = ({min, max, unit}) =>
+  [min && `from ${min.digits}`, max && `${min ? 'to' : 'up to'} ${max.digits}`, unit].filter(Boolean).join(' ');
+
+function valueField(type, point) {
+  const field = {name: 'value', label: range(point) ? `Value (${range(point)})` : 'Value', value: plain(point.value)};
+  if (type === 'boolean') {
+    return {...field, value: field.value || 'false', options: [['true', 'true'], ['false', 'false']], read: text => text === 'true'};
+  }
+  return type === 'number' ? {...field, read: text => number(text, point)} : field;
+}
+
+export function overrideButton(point) {
+  const name = `${point.device}.${point.point}`;
+  return point.role === 'actuator' && mayOperate(point.device) && button('Override', name, () => ask({
+    title: `Override ${name}`,
+    about: 'This holds the output at the priority manual, above every rule but a safety one. When the time is up, the rules have it again.',
+    fields: [valueField(point.type, point), {name: 'length', label: 'For', options: LENGTHS, value: '1h'}, REASON],
+    verb: 'Override',
+    submit: ({value, length, why}, reopen) => transact(`Override ${name} at ${plain(value, point.unit)} for ${length}`, 'transactions',
+      {lines: `hold ${point.device} ${tuple([point.point, value])} for ${length}`, priority: 'manual', why}, reopen),
+  }));
+}
+
+export function releaseButton({device, point, value, owner, priority}) {
+  const name = `${device}.${point}`;
+  const whose = owner === me?.owner ? 'your own hold' : `the hold of ${owner ?? 'no owner'}`;
+  return mayOperate(device) && (priority !== 'safety' || me.safety) && button('Release', `${name} (${owner}, ${priority})`, () => ask({
+    title: `Release ${name}`,
+    about: `This ends ${whose} at ${literal(value)}, of the priority ${priority}. The output falls to the next hold, or to its last command.`,
+    fields: [REASON],
+    verb: 'Release',
+    submit: ({why}, reopen) => transact(`Release ${name}`, 'transactions',
+      {lines: `release ${device} ${tuple([point])}${owner ? ` as ${owner}` : ''}`, priority, why}, reopen),
+  }));
+}
+
+/** The fields' values are those of the request, and `fixed` has the others. */
+function settingButton(label, {name}, {title, about, fields = [], fixed = {}, told = () => title}) {
+  return mayOperate(name) && button(label, `${name} ${fixed.except ?? ''}`.trim(), () => ask({
+    title,
+    about,
+    fields: [...fields, REASON],
+    verb: label,
+    submit: (values, reopen) => transact(told(values), 'settings', {name, ...fixed, ...values}, reopen),
+  }));
+}
+
+export function settingButtons(setting) {
+  const {name, kind, unit, hours, declared} = setting;
+  const isSchedule = kind === 'schedule';
+  return [
+    settingButton('Change', setting, {
+      title: `Change ${name}`,
+      about: isSchedule ? 'Write a week such as “mon-fri 06:30-18:30, sat 08:00-12:00”, in the site\'s time zone.'
+        : `The site's files have ${plain(declared, unit)}. Your value stands until somebody changes or resets it.`,
+      fields: [isSchedule ? {name: 'value', label: 'Hours', value: hours} : valueField('number', setting)],
+      told: ({value}) => `Set ${name} to ${plain(value, unit)}`,
+    }),
+    isSchedule && settingButton('Add exception', setting, {
+      title: `Add an exception to ${name}`,
+      about: 'Give a date such as 2027-03-06, a span such as 2027-03-01..2027-03-05, or 12-25 for every year.',
+      fields: [{name: 'except', label: 'Dates'}, {name: 'value', label: 'Hours (such as 08:00-13:00, or off)', value: 'off'}],
+      told: ({except, value}) => `Set ${name} to ${value} on ${except}`,
+    }),
+    settingButton('Reset', setting, {
+      title: `Reset ${name}`,
+      about: `It follows the site's files again, which have ${plain(declared, unit)}.`,
+      fixed: {reset: true},
+    }),
+  ];
+}
+
+export const removeExceptionButton = (setting, {dates}) => settingButton('Remove', setting, {
+  title: `Remove the exception ${dates} from ${setting.name}`,
+  about: 'Those dates follow the week again, or an older exception.',
+  fixed: {reset: true, except: dates},
+});
