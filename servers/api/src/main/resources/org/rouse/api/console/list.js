@@ -21,7 +21,7 @@ export const pager = ({cursors, leafTo}, next) => [
   next && button('Next', 'page', () => leafTo([...cursors, next])),
 ];
 
-const given = (setting, view) => typeof setting === 'function' ? setting(view) : setting;
+export const given = (setting, view) => typeof setting === 'function' ? setting(view) : setting;
 
 /**
  * A searchable page of one of the API's lists. Those in order of name can be leafed through. `byName`, `ifEmpty` and `query`

@@ -8,6 +8,7 @@ import {closeDialog} from './dialog.js';
 import {tag, update} from './dom.js';
 import {count, useZone} from './format.js';
 import {health} from './health.js';
+import {given} from './list.js';
 import {cells, devices, holds, locks, rules, transactions} from './lists.js';
 import {dropOutcomes} from './outcomes.js';
 import {forget, goToProvider, hasProvider, learnWhoIsSignedIn, me, returnFromProvider, signOut} from './person.js';
@@ -145,7 +146,7 @@ async function refresh() {
       if (own === turn) {
         watchingButtons(() => update(the('#page'), tag('div', {}, nodes)));
         the('#page').classList.remove('old');
-        memory.freshUntilMs = performance.now() + (page.everyMs ?? 0);
+        memory.freshUntilMs = performance.now() + (given(page.everyMs, view) ?? 0);
         restoreFocus();
       }
     }
@@ -206,7 +207,10 @@ the('#page').addEventListener('change', ({target}) => {
   }
 });
 the('#search').addEventListener('input', ({target}) => look({search: target.value.trim()}, [], TYPING_MS));
-the('#outcomes').addEventListener('answered', () => refreshIn(0));
+the('#outcomes').addEventListener('answered', () => {
+  view.memory.freshUntilMs = 0;
+  refreshIn(0);
+});
 the('#more').addEventListener('click', ({target}) => { target.ariaExpanded = target.ariaExpanded !== 'true'; });
 the('#skip').addEventListener('click', () => the('#title').focus());
 the('#sign-in-provider').addEventListener('click', () => attempt(goToProvider));

@@ -14,6 +14,8 @@ const ROWS = 25;
 const SETTINGS = 10;
 const BRANCHES = 1000;
 const BRANCHES_STAY_MS = 3000;
+/** A search of all buildings is a pass over every point. */
+const WHOLE_SITE_EVERY_MS = 5000;
 const LAST_HOUR = {lastMs: 3_600_000};
 
 const lastPart = name => name.slice(name.lastIndexOf('/') + 1);
@@ -88,6 +90,7 @@ function pointsCard(view, answer) {
 export const points = {
   title: zone => zone || 'Points',
   hint: 'Name, role or health',
+  everyMs: ({name, search}) => !name && search ? WHOLE_SITE_EVERY_MS : 0,
   async render(view) {
     const {name: zone, search, cursors, memory} = view;
     const [status, opened, answer, settings] = await Promise.all([
