@@ -57,6 +57,16 @@ def site():
     }
 
 
+class BatteryDateTest(ClusterCase):
+    def test_a_date_that_a_spreadsheet_has_rewritten_gets_a_warning(self):
+        files = site()
+        self.write_site(files | {"devices.csv": re.sub(r"\d{4}-\d\d-\d\d", "1/5/2024", files["devices.csv"])})
+        checked = self.run_rouse("check", "site")
+
+        self.assertEqual(checked.returncode, 0)
+        self.assertRegex(checked.stdout + checked.stderr, r"devices.csv.*battery_fitted '1/5/2024' is not a date")
+
+
 class ShiftTest(ClusterCase):
     def setUp(self):
         super().setUp()

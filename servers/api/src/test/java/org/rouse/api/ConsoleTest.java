@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.net.http.HttpResponse.BodyHandlers;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.CellRow;
@@ -160,6 +161,15 @@ class ConsoleTest extends ApiFixture {
                         .firstValue("content-security-policy")
                         .orElseThrow())
                 .endsWith("connect-src 'self' https://peer.example");
+    }
+
+    @Test
+    void onlyAnotherCoordinatorsPageMayReadAnAnswer() throws Exception {
+        for (String origin : List.of("https://peer.example", "https://peer.example:8443", "http://peer.example", "null")) {
+            var headers = HTTP.send(request("viewer", "/health/live").header("Origin", origin).build(), BodyHandlers.discarding()).headers();
+
+            assertThat(headers.firstValue("access-control-allow-origin").isPresent()).as(origin).isEqualTo(origin.equals("https://peer.example"));
+        }
     }
 
     @Test
