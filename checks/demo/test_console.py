@@ -31,7 +31,7 @@ class ConsoleTest(DemoCase):
         if not self.browser.texts(f"#pages a[href='#{page}']") and self.browser.texts("#more"):
             self.browser.click("#more")
         self.browser.click(f"#pages a[href='#{page}']")
-        self.browser.await_text("#pages a[aria-current]", "(?i)" + page[:4])
+        self.browser.await_text("#title", "(?i)" + page[:4])
 
     def picture(self, name):
         if folder := os.environ.get("SCREENSHOTS"):
@@ -174,14 +174,14 @@ class ConsoleTest(DemoCase):
         self.browser.type("#search", "no alarm has these words")
         self.browser.await_text("#page", "Nothing fits this search")
         self.browser.evaluate("location.hash = '#alarms?search=pair'")
-        self.browser.await_text(".alarms tbody", r"(?s)^[^\n]*pair one[^\n]*\t1\t.*pair two")
+        self.browser.await_text(".alarms tbody", r"(?s)^high\s+raised\s+[^\n]*pair one[^\n]*\t1\t.*pair two")
         self.browser.mouse("[data-action=acknowledge]", clicks=3, pause_ms=700)
         self.browser.await_text(".acknowledged", "pair one")
         self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledged", "Acknowledge", "Shelve"])
         self.assertEqual(self.browser.evaluate("document.activeElement.textContent"), "Acknowledged")
         (left,) = [alarm for alarm in self.rouse("alarms")["alarms"] if "pair" in alarm["text"]]
         self.browser.mouse("#search", clicks=1)
-        self.browser.await_text(".alarms tbody", r"^[^\n]*pair two")
+        self.browser.await_text(".alarms tbody", r"^high\s+raised\s+[^\n]*pair two")
         self.rouse("alarms", "--acknowledge", left["id"])
 
     def test_a_device_leads_to_its_transactions_and_back_keeps_the_search(self):

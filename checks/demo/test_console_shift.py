@@ -245,7 +245,7 @@ class ShiftTest(ClusterCase):
         if not self.browser.texts(f"#pages a[href='#{page}']"):
             self.browser.enter("#more")
         self.browser.enter(f"#pages a[href='#{page}']")
-        self.browser.await_text("#pages a[aria-current]", "(?i)" + page)
+        self.browser.await_text(f"body:has(#pages [href='#{page}'][aria-current]) #title", r"\w")
 
     def press(self, label):
         """A button that has just taken another's place ignores a press, so a person presses it again."""

@@ -40,7 +40,7 @@ export const age = ({as_of_us: asOfUs}, nowUs) =>
 
 export const condition = row => [badge(row.health), row.role === 'actuator' && row.pending > 0 && badge('pending')];
 
-const holder = ({holds: [hold, ...below]}, nowUs) => hold && [hold.owner ?? 'no owner', note(
+const holder = ({holds: [hold, ...below]}, nowUs) => hold && [hold.owner ?? 'no owner', ' ', note(
   hold.priority, hold.until_us > nowUs && `, ${between(nowUs, hold.until_us)} left`, below.length > 0 && `, over ${below.length} more`)];
 
 /** The top of the tree comes from the status, which the console has anyway, so only the open building is asked. */
