@@ -3,7 +3,7 @@
 import {ask, REASON} from './dialog.js';
 import {literal, plain, tuple} from './format.js';
 import {transact} from './outcomes.js';
-import {mayOperate, me} from './person.js';
+import {mayOperate, me, myOwner} from './person.js';
 import {button} from './presses.js';
 
 const LENGTHS = [['1m', '1 minute'], ['15m', '15 minutes'], ['1h', '1 hour'], ['2h', '2 hours'], ['4h', '4 hours'], ['8h', '8 hours'],
@@ -41,16 +41,16 @@ export function overrideButton(point) {
     fields: [valueField(point.type, point), {name: 'length', label: 'For', options: LENGTHS, value: '1h'}, REASON],
     verb: 'Override',
     submit: ({value, length, why}, reopen) => transact(`Override ${name} at ${plain(value, point.unit)} for ${length}`, 'transactions',
-      {lines: `hold ${point.device} ${tuple([point.point, value])} for ${length}`, priority: 'manual', why}, reopen),
+      {lines: `hold ${point.device} ${tuple([point.point, value])} for ${length} as ${myOwner()}`, priority: 'manual', why}, reopen),
   }));
 }
 
 export function releaseButton({device, point, value, owner, priority}) {
   const name = `${device}.${point}`;
-  const whose = owner === me?.owner ? 'your own hold' : `the hold of ${owner ?? 'no owner'}`;
+  const whose = () => owner === myOwner() ? 'your own hold' : `the hold of ${owner ?? 'no owner'}`;
   return mayOperate(device) && (priority !== 'safety' || me.safety) && button('Release', `${name} (${owner}, ${priority})`, () => ask({
     title: `Release ${name}`,
-    about: `This ends ${whose} at ${literal(value)}, of the priority ${priority}. The output falls to the next hold, or to its last command.`,
+    about: `This ends ${whose()} at ${literal(value)}, of the priority ${priority}. The output falls to the next hold, or to its last command.`,
     fields: [REASON],
     verb: 'Release',
     submit: ({why}, reopen) => transact(`Release ${name}`, 'transactions',

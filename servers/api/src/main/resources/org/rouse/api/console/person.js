@@ -8,9 +8,13 @@ export let me = null;
 
 export const isWithin = (name, zone) => name === zone || name.startsWith(`${zone}/`);
 
-const operatedZones = () => (me?.roles ?? []).map(grant => grant.split('@')).filter(([role]) => role !== 'viewer').map(([, zone]) => zone);
+const rolesAt = name => (me?.roles ?? []).map(grant => grant.split('@'))
+  .filter(([, zone]) => zone === undefined || isWithin(name, zone)).map(([role]) => role);
 
-export const mayOperate = name => operatedZones().some(zone => zone === undefined || isWithin(name, zone));
+export const mayOperate = name => rolesAt(name).some(role => role !== 'viewer');
+
+/** Plain tokens share the owner "client", under which one operator's override would replace another's. */
+export const myOwner = () => me.owner === 'client' ? `client:${me.name}` : me.owner;
 
 export async function learnWhoIsSignedIn() {
   me ??= await get('me');
