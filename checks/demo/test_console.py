@@ -174,7 +174,7 @@ class ConsoleTest(DemoCase):
         self.browser.type("#search", "no alarm has these words")
         self.browser.await_text("#page", "Nothing fits this search")
         self.browser.evaluate("location.hash = '#alarms?search=pair'")
-        self.browser.await_text(".alarms tbody", r"(?s)^high\s+raised\s+[^\n]*pair one[^\t]*\t1\t.*pair two")
+        self.browser.await_text(".alarms tbody", r"(?s)^high\s+raised\s+[^\n]*pair one[^\t]*\t[^\t]*\t1\t.*pair two")
         self.browser.mouse("[data-action=acknowledge]", clicks=3, pause_ms=700)
         self.browser.await_text(".acknowledged", "pair one")
         self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledged", "Acknowledge", "Shelve"])

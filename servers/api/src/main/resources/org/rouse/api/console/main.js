@@ -197,8 +197,9 @@ async function attempt(work) {
 the('#page').addEventListener('click', ({target}) => {
   if (target.press && !wasSeen(target)) {
     say('The page changed as you pressed, so nothing was done.', TROUBLE_STAYS_MS);
-  } else {
-    target.press?.();
+  } else if (target.press) {
+    troubleStaysUntilMs = 0;
+    target.press();
   }
 });
 the('#page').addEventListener('change', ({target}) => {
