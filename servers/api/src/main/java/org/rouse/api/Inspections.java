@@ -91,7 +91,13 @@ final class Inspections {
     }
 
     void settings(Call call) {
-        list(call, View.SETTINGS, Inspection::getSettingsList, Comparator.comparing(SettingRow::getName), "after", "under");
+        list(
+                call,
+                View.SETTINGS,
+                Inspection::getSettingsList,
+                Comparator.comparing(SettingRow::getName),
+                "after",
+                "under");
     }
 
     void locks(Call call) {
@@ -294,7 +300,7 @@ final class Inspections {
                 .setAfter(bounded("after", query.optionalText("after")))
                 .setChangedWithinMs(query.number("changed_within_ms", 0, LONGEST_WITHIN_MS))
                 .setUnder(zone(query))
-.setPoint(bounded("point", query.optionalText("point")))
+                .setPoint(bounded("point", query.optionalText("point")))
                 .setAfterPoint(bounded("after_point", query.optionalText("after_point")))
                 .setDueWithinMs(query.number("due_within_ms", 0, LONGEST_DUE_MS))
                 .setLimit(limit + 1);

@@ -2,9 +2,9 @@ package org.rouse.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Collections;
 import java.util.List;
-import java.net.http.HttpResponse.BodyHandlers;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.CellRow;
@@ -165,10 +165,18 @@ class ConsoleTest extends ApiFixture {
 
     @Test
     void onlyAnotherCoordinatorsPageMayReadAnAnswer() throws Exception {
-        for (String origin : List.of("https://peer.example", "https://peer.example:8443", "http://peer.example", "null")) {
-            var headers = HTTP.send(request("viewer", "/health/live").header("Origin", origin).build(), BodyHandlers.discarding()).headers();
+        for (String origin :
+                List.of("https://peer.example", "https://peer.example:8443", "http://peer.example", "null")) {
+            var headers = HTTP.send(
+                            request("viewer", "/health/live")
+                                    .header("Origin", origin)
+                                    .build(),
+                            BodyHandlers.discarding())
+                    .headers();
 
-            assertThat(headers.firstValue("access-control-allow-origin").isPresent()).as(origin).isEqualTo(origin.equals("https://peer.example"));
+            assertThat(headers.firstValue("access-control-allow-origin").isPresent())
+                    .as(origin)
+                    .isEqualTo(origin.equals("https://peer.example"));
         }
     }
 

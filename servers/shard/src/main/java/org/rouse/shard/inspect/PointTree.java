@@ -71,8 +71,9 @@ final class PointTree {
             int order = device.getName().compareTo(request.getAfter());
             NavigableMap<String, PointSpec> wanted = new TreeMap<>();
             for (PointSpec point : device.getPointsList()) {
-                if ((request.getPoint().isEmpty() || request.getPoint().equals(point.getName())) && search.fits(() -> device.getName() + "." + point.getName() + " " + Protos.word(point.getRole())
-                                + " " + HealthFacts.word(tenure.state(), device))
+                if ((request.getPoint().isEmpty() || request.getPoint().equals(point.getName()))
+                        && search.fits(() -> device.getName() + "." + point.getName() + " "
+                                + Protos.word(point.getRole()) + " " + HealthFacts.word(tenure.state(), device))
                         && page.size() < request.getLimit()
                         && (order > 0 || (order == 0 && point.getName().compareTo(request.getAfterPoint()) > 0))) {
                     wanted.put(point.getName(), point);

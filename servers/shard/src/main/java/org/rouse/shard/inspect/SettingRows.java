@@ -54,7 +54,8 @@ final class SettingRows {
         } else if (setting instanceof WeeklySchedule schedule) {
             row.setDeclared(Protos.data(Value.of(schedule.hours()))).setHours(schedule.hours(orders));
             schedule.exceptions(orders).forEach(exception -> row.addExceptionsBuilder()
-                    .setDeclared(row.getExceptionsCount() <= schedule.exceptions().size())
+                    .setDeclared(
+                            row.getExceptionsCount() <= schedule.exceptions().size())
                     .setDates(((Value.Text) exception.get(1)).text())
                     .setHours(((Value.Text) exception.get(2)).text()));
         }
