@@ -138,6 +138,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Loops, connections and TLS](transport.md)
 - [Shutting out a thief](revocation.md)
 - [People and scopes](people-and-scopes.md)
+- [A console that operates](console-operations.md)
 
 ### Testing
 
