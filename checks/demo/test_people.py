@@ -13,7 +13,7 @@ import urllib.request
 from urllib.parse import quote
 
 from access import Access
-from browser import LOOPBACK, Browser
+from browser import LOOPBACK
 from by_hand import ClusterCase, kill, type_in
 from campus import PATIENCE_S, ROOT, ROUSE, until
 from ports import free_port
