@@ -31,14 +31,6 @@ final class ProcessorTime {
         return totalNs / 1_000;
     }
 
-    /** What all its threads have used together. */
-    synchronized long ofAllUs() {
-        return usedNsByThread.keySet().stream()
-                        .mapToLong(Beans.THREADS::getThreadCpuTime)
-                        .sum()
-                / 1_000;
-    }
-
     /** Found at first use, and only once: each search takes as long as several messages. */
     private static final class Beans {
         static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

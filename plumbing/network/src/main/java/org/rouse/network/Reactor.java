@@ -31,9 +31,6 @@ public final class Reactor implements AutoCloseable {
     private static final long HURRIED_PATIENCE_US = 100;
     private static final long READ_EVERY_US = 200;
     private static final long WATCH_EVERY_US = 10_000;
-
-    /** While more threads get no more processor time, they are called only to pass a long task. */
-    private static final long CROWDED_OVERDUE_US = 100_000;
     /** While the reactor is mostly idle, and the watch itself would be much of its work. */
     private static final long IDLE_WATCH_EVERY_US = 40_000;
 
@@ -44,7 +41,6 @@ public final class Reactor implements AutoCloseable {
     final Sockets sockets;
     final Pacer pacer;
     final ProcessorTime processorTime = new ProcessorTime();
-    private final Crowding crowding = new Crowding(processorTime::ofAllUs);
 
     private final String name;
     private final int mostLoopsAtOnce;
@@ -314,7 +310,7 @@ public final class Reactor implements AutoCloseable {
     }
 
     private boolean callToAFreeCore() {
-        return awake() < (crowding.isCrowded() ? 1 : cores) && call();
+        return awake() < cores && call();
     }
 
     private boolean call() {
@@ -343,15 +339,8 @@ public final class Reactor implements AutoCloseable {
 
     private void watch() {
         while (callForWhatWaits()) {
-            if (isShared()) {
-                crowding.note(awakeNow(), nowUs());
-            }
             LockSupport.parkNanos((isMostlyIdle() ? IDLE_WATCH_EVERY_US : WATCH_EVERY_US) * 1_000);
         }
-    }
-
-    private synchronized int awakeNow() {
-        return awake();
     }
 
     private synchronized boolean isMostlyIdle() {
@@ -362,12 +351,11 @@ public final class Reactor implements AutoCloseable {
         int overdue = 0;
         if (!closed && awake() > 0) {
             long nowUs = nowUs();
-            long overdueUs = crowding.isCrowded() ? CROWDED_OVERDUE_US : WATCH_EVERY_US / 2;
-            boolean unread = sockets.turns.state != State.RUNNING && nowUs - readUs > overdueUs;
+            boolean unread = sockets.turns.state != State.RUNNING && nowUs - readUs > WATCH_EVERY_US / 2;
             collect(nowUs);
             nudgeListener();
             for (TurnTaker taker : ready) {
-                overdue += unread || nowUs - taker.readySinceUs > overdueUs ? 1 : 0;
+                overdue += unread || nowUs - taker.readySinceUs > WATCH_EVERY_US / 2 ? 1 : 0;
             }
         }
         // A collector's pause makes everything overdue at once, and then one more thread is plenty.
