@@ -55,6 +55,22 @@ class MeshTest {
     }
 
     @Test
+    void aGatewayProbesACoordinatorThatAnswersLateOnlyRarelyAndTakesNoDetour() {
+        List<byte[]> detours = new ArrayList<>();
+        SimulatedProcess process = new SimulatedProcess(clock, ProcessorCost.COORDINATOR);
+        network.connect("coordinator-3", process).listen("relay", process, (from, bytes) -> detours.add(bytes));
+        gateway.send("coordinator-3", "greeting", new byte[0]);
+        clock.advance(2_000_000);
+        network.delay(LEADER, 500_000);
+        count(200);
+        detours.clear();
+
+        count(1_000);
+
+        assertThat(detours).hasSizeLessThan(6);
+    }
+
+    @Test
     void aLinkIsTimedAndItsSilenceNoticed() {
         leader.send(RELAY, "greeting", new byte[0]);
         relay.send(LEADER, "greeting", new byte[0]);

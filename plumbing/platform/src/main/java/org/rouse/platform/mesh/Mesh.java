@@ -41,6 +41,11 @@ public final class Mesh implements Transport {
     private static final long KNOWN_US = 60_000_000;
     private static final int RELAYS_A_ROUND = 2;
 
+    /** A coordinator that answers late is short of time, and the probes of hundreds of gateways would take the rest. */
+    private static final int TRIPS_EXCUSED = 8;
+
+    private static final long MOST_EXCUSED_US = 3_000_000;
+
     private static final byte BEAT = 0;
     private static final byte PROBE = 1;
     private static final byte RETURN = 2;
@@ -193,9 +198,15 @@ public final class Mesh implements Transport {
     private void signalled(MeshRoute link, @Nullable String relay, Stamp stamp, byte[] bytes) {
         long nowUs = loop.nowUs();
         if (bytes[0] == PROBE) {
-            probe(link, relay, RETURN);
+            probe(link, relay, RETURN, stamp.sentUs());
         } else if (bytes[0] == RETURN) {
-            link.probeReturned(relay, isLost(link, nowUs));
+            // Release 0.3.0 returns no time.
+            long tookUs = stamp.sentUs() == 0 ? 0 : nowUs - stamp.sentUs();
+            if (!coordinator && relay == null && tookUs >= PROBE_EVERY_US && tookUs < KNOWN_US) {
+                link.probeReturnedLate(nowUs + Math.min(TRIPS_EXCUSED * tookUs, MOST_EXCUSED_US));
+            } else {
+                link.probeReturned(relay, isLost(link, nowUs));
+            }
         } else if (bytes[0] == BEAT && link.toCoordinator && stamp.messageBytes() == 1 + Long.BYTES) {
             long roundTripUs = nowUs - stamp.echoUs() - ByteBuffer.wrap(bytes).getLong(1);
             if (roundTripUs >= 0 && roundTripUs < KNOWN_US && link.isUnbrokenSince(stamp.echoUs())) {
@@ -251,20 +262,22 @@ public final class Mesh implements Transport {
     }
 
     private void seek(MeshRoute link, List<MeshRoute> known, long nowUs) {
-        if (!link.beginProbes(PROBE_EVERY_US / 2 + delays(link.node).roundTripUs(), nowUs)) {
+        long backOffUs = coordinator ? 0 : Math.min((link.unansweredUs(nowUs) - LOST_AFTER_US) / 2, IN_USE_US);
+        if (!link.beginProbes(
+                Math.max(PROBE_EVERY_US / 2, backOffUs) + delays(link.node).roundTripUs(), nowUs)) {
             return;
         }
-        probe(link, null, PROBE);
+        probe(link, null, PROBE, nowUs);
         String present = link.relay();
         if (present != null) {
-            probe(link, present, PROBE);
+            probe(link, present, PROBE, nowUs);
         }
         if (isLost(link, nowUs)) {
             List<MeshRoute> others = known.stream()
                     .filter(other -> other != link && !other.node.equals(present))
                     .toList();
             for (int tried = 0; tried < Math.min(RELAYS_A_ROUND, others.size()); tried++) {
-                probe(link, others.get(Math.floorMod(relayTurn++, others.size())).node, PROBE);
+                probe(link, others.get(Math.floorMod(relayTurn++, others.size())).node, PROBE, nowUs);
             }
         }
     }
@@ -273,8 +286,8 @@ public final class Mesh implements Transport {
         return link.unansweredUs(nowUs) >= LOST_AFTER_US + delays(link.node).answerUs();
     }
 
-    private void probe(MeshRoute link, @Nullable String relay, byte kind) {
-        send(relay, link.node, MAILBOX, Stamp.add(new byte[] {kind}, life, Stamp.PROBE, 0, 0));
+    private void probe(MeshRoute link, @Nullable String relay, byte kind, long probedUs) {
+        send(relay, link.node, MAILBOX, Stamp.add(new byte[] {kind}, life, Stamp.PROBE, probedUs, 0));
     }
 
     private void send(@Nullable String relay, String node, String mailbox, byte[] stamped) {

@@ -11,7 +11,7 @@ import org.rouse.platform.Transport;
  * <pre>
  * direct --no answer, and a probe returns through a relay--> relayed
  * relayed --no answer, and a probe returns another way--> relayed or direct
- * relayed --several probes in a row return directly--> direct
+ * relayed --several probes in a row return directly, or a gateway's does so late--> direct
  * </pre>
  *
  * <p>The receiver drops what still comes by an earlier route, so a change may lose messages but cannot reorder them.
@@ -160,6 +160,12 @@ final class MeshRoute {
             goThrough(relay);
             unansweredSinceUs = NOTHING_OWED;
         }
+    }
+
+    /** The direct route works, and only the node is slow. No other route is sought until then. */
+    synchronized void probeReturnedLate(long untilUs) {
+        probeReturned(null, true);
+        patientUntilUs = Math.max(patientUntilUs, untilUs);
     }
 
     synchronized long briefStallUs(long nowUs) {

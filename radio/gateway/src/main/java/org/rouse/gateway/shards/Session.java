@@ -121,6 +121,7 @@ public final class Session {
     private long batchesReceived;
     private long heardUs;
     private long sentUs;
+    private long soughtUs = Long.MIN_VALUE / 2;
     /** How rarely a leader that is short of processor time wants heartbeats, or zero. */
     private long slowBeatUs;
 
@@ -393,10 +394,11 @@ public final class Session {
         if (silentUs >= GIVE_UP_AFTER_US) {
             fallSilent();
         }
-        if (leader == null || silentUs >= SEEK_AFTER_US) {
+        if (leader == null || (silentUs >= SEEK_AFTER_US && nowUs - soughtUs >= SEEK_AFTER_US)) {
             // A leader that is only behind is put further behind by each asking, and a new one calls by itself.
             if (!outgoing.isEmpty()
                     || nowUs - sentUs >= Math.min(silentUs / SILENCE_TO_PAUSE, LONGEST_SEEKING_PAUSE_US)) {
+                soughtUs = nowUs;
                 sendTo(members);
             }
         } else if (hasRested || turnstile.hasNews() || isBatchDue(nowUs)) {
