@@ -51,7 +51,7 @@ final class Offers {
 
     private record Key(String device, long number) {}
 
-    /** {@code vouchedUs} allows for the time that the report may have waited for this leader. */
+    /** The offer's age includes its batch's whole way to this leader, so {@code vouchedUs} allows only for a clock that stood still. */
     private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
     Offers(Tenure tenure, BagClaims claims, DeviceOrders orders, Ballots ballots) {
@@ -136,10 +136,8 @@ final class Offers {
         long nowUs = tenure.steadyUs();
         Unused earlier = unused.get(key);
         if (earlier == null || earlier.offer.hasAgeMs()) {
-            long vouchedUs = nowUs
-                    - offer.getAgeMs() * 1000
-                    - tenure.lateness().worstUs()
-                    - tenure.suspensions().unseenWaitUs();
+            long vouchedUs =
+                    nowUs - offer.getAgeMs() * 1000 - tenure.suspensions().unseenWaitUs();
             unused.put(key, new Unused(offer, tenure.state().device(key.device).incarnation(), nowUs, vouchedUs));
         }
         if (earlier == null) {
