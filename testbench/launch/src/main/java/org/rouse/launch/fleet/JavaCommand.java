@@ -54,6 +54,8 @@ record JavaCommand(int cores, int devices) {
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-XX:-UsePerfData",
+                // Loading classes, as for the first request, would otherwise set off a collection.
+                "-XX:MetaspaceSize=256m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:ActiveProcessorCount=" + Math.min(cores, job.hasCoordinator() ? 8 : 2 + cells(job) / 25),
                 "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
