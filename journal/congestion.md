@@ -62,10 +62,33 @@ The two gateway runs at 7 a second missed the action bound. No other failed a ch
 The compiler's options cost a calm coordinator about 7% more processor time. They cut the compiler's share of a starved gateway from 42% to 11%, in the run that also brought `FrameRation`.
 A lower priority gave more commits, but also stalls of over a second, by guess while such a thread held a lock of the virtual machine. So it was not kept.
 
+## Probes, copies and an age counted twice
+
+A real coordinator with a tenth of its processor time was sent up to 1,100 requests to relay and 800 messages of the mesh a second, by the gateways of 80 cells. A gateway was patient only with a leader that had just told it to be.
+At a quarter, on 120 cells, a commit waited about 200 ms in the log, and the five slowest `safety` firings had all asked their detectors again. The reactor had half of the node's time, the compilers a fifth, and the collector 6%.
+
+| cause | change |
+|---|---|
+| Ten rounds of probes a second to each slow coordinator, and detours through the others | A probe carries its time. One that returns late by the direct route ends any detour, and stops the probes for eight such trips, 3 s at most. Unanswered probes back off to one a second. |
+| After 500 ms of silence, a batch went to every member at each tick | While a leader is known, the others get two a second. |
+| An offer's age had both its batch's transit and the leader's worst lateness | Only the transit counts. It is bounded by the leader's own stamp, so it includes every wait. |
+
+These are all the runs of `benchmarks/overload coordinators --cells 80 --cores 0.42`, on seeds 51 and 52, in turns on eight cores of a busy machine. What the coordinators used before shows how its speed varied. No check failed.
+
+| build | cores before | commits a second | `safety` p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before | 2.48, 1.75 | 24, 108 | 1,387, 487 | 4,626, 2,310 |
+| **The three changes**, as kept | 1.90, 1.82 | 60, 78 | 582, 483 | 1,912, 1,535 |
+| and one reactor thread while its threads share less than a core | 2.16, 2.15 | 59, 49 | 486, 603 | 1,186, 2,062 |
+
+The p99 was lower on both seeds, and is still over the target of 1 s. The machine's speed could explain much of that, and no gain in commits is shown. The changes were not measured apart, nor on 150 or 300 cells: six such runs were cut off before their reports.
+The limit on threads was not kept, as its gain is within the noise and no simulation covers it. The commit "Try one reactor thread while its threads share less than a core" has it.
+
+The price is that a link which is cut just after a late probe gets its detour up to 3 s later.
+
 ## What is left
 
 - Compiling, collecting and snapshots take half of a starved coordinator's time, and no window limits them.
 - Each report that waits still costs the leader the release of its offer, and of its lapse. At ten times its capacity they were half of the items that it read in the first 8 s, until the sensors stopped offering. A gateway cannot release one, since the number must be spent in the log.
 - A vote needs all of its device's samples logged, so nearly every event is logged, served or not.
-- An offer's age allows both for its batch's transit and for the leader's worst lateness. That may be why a slow `safety` firing asks its detector again.
 - Near its capacity a leader served only 59% to 67% of a load that it later outran. Its first seconds go on the queue from before the limit, and on cold code.
