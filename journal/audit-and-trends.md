@@ -34,7 +34,7 @@ That run has the peak's rate in each building. It was starved of processor time 
 - `SeededTrendsTest` compares trends with the devices' own record. A sensor that had no power showed its last value. Its gap was dated back to when it was last heard, and a later "it is ok" from a change of health ended that gap. A gap
   that is known in hindsight now has a length, and overrules what lies in it.
 - The same test got a reading twice. A member that starts from a snapshot repeats every value, and that reminder stood between two copies of one sample, so they were not seen to be one.
-- A backup first failed while any leader lacked some of the audit. `ForcingTest` showed that a lone survivor then cannot be backed up at all. It is now taken, with a warning.
+- A backup first failed while any leader lacked some of the audit. `ForcedRecoveryTest` showed that a lone survivor then cannot be backed up at all. It is now taken, with a warning.
 - A store counted as lacking until it was told how its member had started. A founder that replays its whole log is told nothing, so it lacked for ever.
 
 **Left.** The reason for a token that is revoked at a site whose line is down does not reach the catalog. The audit may show, on some members, commits that a forced recovery has since undone.

@@ -1,18 +1,18 @@
 # One breaker in place of blame
 
 ## The problem
-`Troubles` blamed each failed round on one of five kinds, shards passed excuses to each other, and `Ration` sentenced a rule with four unexcused failures to wait until its waste was paid.
+`Troubles` blamed each failed round on one of five kinds, shards passed excuses to each other, and `DeviceBudget` sentenced a rule with four unexcused failures to wait until its waste was paid.
 No news could end a sentence. So each cause that blame lacked was a lock-out: [2.5 hours after a starved gateway](bug-starved-gateway-locks-a-rule-out.md), and 20 minutes for a tenth of the rules [after an overload](bug-gateway-overload.md).
 
 ## The design
-Two questions are kept apart. `Breaker` keeps the battery table, for one rule and one device, and counts every failure alike. `Culprits` says whether what the last round failed of still ails. The home asks every shard
+Two questions are kept apart. `Breaker` keeps the battery table, for one rule and one device, and counts every failure alike. `FailureProber` says whether what the last round failed of still ails. The home asks every shard
 of the rule that, and hands the highest finding to the breakers. A wrong finding cannot break the table, which `BreakerTest` tries with random findings, and a recovery shortens any wait.
 
 | option | why not, or why |
 |---|---|
 | A breaker at the home alone | The table is for a device, which rules of many homes share, and only its shard logs what it has cost. Not built. |
 | No prices, only a doubling gap up to 80 s | A round of 5 s costs 5,000 to 30,000 µC, so 45 in an hour break the table. Not built. |
-| The device's meter in place of prices | It cannot tell a read that committed from one that failed, and says nothing below a day. Not built. So the prices of `Listening` stay. |
+| The device's meter in place of prices | It cannot tell a read that committed from one that failed, and says nothing below a day. Not built. So the prices of `AwakeTime` stay. |
 | **Breakers at the devices, probes at the culprits** | Chosen. It logs no new field, and keeps the numbers of `hasty`, `wary` and `asks_for_care`, so that a shard of 0.3.0 understands them. |
 
 It is no shorter than what it replaces. What has gone is the excuses, the second account of waste, and the sentence.

@@ -4,7 +4,7 @@
 
 **Cause.** A device's identity followed from its name, so the edit was a removal and an addition. A controller has no id of Rouse's on it, so nobody thinks of listing one.
 
-**Fix.** A new name whose commandable objects are exactly those of a device that leaves the site gets that device's address (`AddressBook.earlier`). `Succession` already takes the same address under another name for a rename.
+**Fix.** A new name whose commandable objects are exactly those of a device that leaves the site gets that device's address (`AddressBook.earlier`). `DeviceSuccessors` already takes the same address under another name for a rename.
 Carrying the old hardware id instead was rejected: the files would not have it, so a later device with the old name would clash with an id that nobody wrote.
 
 **Limit.** An edit that also changes those objects, the gateway or the building still makes a new device, unless it lists the `hardware_id`.

@@ -4,7 +4,7 @@
 
 **Cause.** A new trigger counted its first bag, the clock, as just changed, so the match was taken for a repeat.
 
-**Fix.** Only a match that a turn of the clock begins can be a repeat (`Repeats`).
+**Fix.** Only a match that a turn of the clock begins can be a repeat (`RepeatedTimeGuard`).
 
 **Cost.** None known.
 

@@ -8,6 +8,6 @@
 
 **Tried.** Letting only a first round join a convoy. That ended the circle, and `BatteryRationTest.andKeepUpAtARoundTripOfATwentiethOfASecond` then missed its bound.
 
-**Fix.** No branch of the home's own joins a convoy ahead of one that has already made another give way (`Convoys.mayPass`).
+**Fix.** No branch of the home's own joins a convoy ahead of one that has already made another give way (`CounterBatches.mayPass`).
 
 **Test.** `BackupCutTest`.

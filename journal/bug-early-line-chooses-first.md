@@ -6,7 +6,7 @@
 
 **Cause.** The token was bound early and the `rd` late, since only an `if` tied them. So the search went through the lower line's tuples first.
 
-**Fix.** A line that stands above an early choice, and is tied to it, is early too (`Phases`).
+**Fix.** A line that stands above an early choice, and is tied to it, is early too (`BindingPhases`).
 
 **Cost.** Its tuple is held while the devices vote, even if it is a counter.
 

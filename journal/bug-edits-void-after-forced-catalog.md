@@ -4,8 +4,8 @@
 
 **Cause.** The forced catalog used directory and site versions again, and these are compared as numbers.
 
-**Fix.** `Lineage.forced` starts from the newest directory of any live node and jumps above the versions that may be in use. The next `apply` goes to every shard.
+**Fix.** `CatalogEpochs.forced` starts from the newest directory of any live node and jumps above the versions that may be in use. The next `apply` goes to every shard.
 
 **Cost.** The site's version jumps by 1,000.
 
-**Tests.** `ForcingTest`.
+**Tests.** `ForcedRecoveryTest`.

@@ -4,7 +4,7 @@
 
 **How it showed.** A throttled loop fired 42 times in the 11 s around a leader's restart, and 10 times in 10 s of calm.
 
-**Cause.** The length of a cascade, and how far the rule had been slowed, lived only in the leader's `Pace`.
+**Cause.** The length of a cascade, and how far the rule had been slowed, lived only in the leader's `FiringBackoff`.
 
 **Fix.** A firing that two or more others led to logs a `Cascade`. If the rule's first firing under a new leader comes within 10 s of its start, and the logged one was at most a minute before it was due,
 it is taken for the loop's next turn. A firing outside a cascade strikes the record off. Logging only throttled firings would have left up to 31 more turns to a loop that had just begun.

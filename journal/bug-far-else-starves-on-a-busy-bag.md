@@ -10,7 +10,7 @@ With 50 rooms and 2 ms each way between coordinators, none of three requests had
 **Cause.** The trial takes a round for each room, and holds nothing. `Rechecks` plays each round again by its position in the bag, and wants the same values. One change during the search discards all of it.
 Age and priority did not help, since no rival met a claim.
 
-**Fix.** Once that has happened, the search names the bags that it chose from in each request, and their shards keep writers out (`StilledBags`). That ends when its dead ends are held, when it waits for anything, or 1 s after its last request.
+**Fix.** Once that has happened, the search names the bags that it chose from in each request, and their shards keep writers out (`SearchLocks`). That ends when its dead ends are held, when it waits for anything, or 1 s after its last request.
 For an `else` only the trials need it. An attempt that then runs out of time hands the bags to its rule's next. The recheck is unchanged, so no answer rests on this.
 
 **Weighed and not built.** Playing rounds again by value: each new load still needs a round, so a faster writer wins. Swapping the lines of the trial: no help if both bags are busy, or for a join.

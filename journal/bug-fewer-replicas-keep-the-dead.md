@@ -8,7 +8,7 @@
 
 **Cost.** None known.
 
-**Tests.** `LineageTest`.
+**Tests.** `CatalogEpochsTest`.
 
 **A second look.** Two replicas that moved at once to coordinators just added looked like such a change: two holders too many, and a wanted node that was not up yet.
 The moves were undone for good, and `ClusterTest.everyFounderCanBeReplacedWithNothingLost` failed. Only a node that the catalog's leader has heard

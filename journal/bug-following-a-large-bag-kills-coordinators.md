@@ -7,8 +7,8 @@
 **Cause.** A followed bag travelled as one message and one log entry. The follower asked again every 250 ms, and each request made a fresh copy, which took longer than that.
 A follower that fell behind took the same path. Nothing bounded the copies either: every building could hold one of every bag.
 
-**Fix.** Past 4 MiB the owner only says that the bag is `paged`, and the follower pulls it 2 MiB at a time, asking for each page once the last is committed (`Paging`).
-The unfinished copy is always the oldest part of the owner's bag (`Copies`), so the bag and both leaders may change meanwhile and nothing starts again. Rules that read it stand still and keep their marks,
+**Fix.** Past 4 MiB the owner only says that the bag is `paged`, and the follower pulls it 2 MiB at a time, asking for each page once the last is committed (`FeedPager`).
+The unfinished copy is always the oldest part of the owner's bag (`FollowedBags`), so the bag and both leaders may change meanwhile and nothing starts again. Rules that read it stand still and keep their marks,
 so a match that lasted does not fire twice. Copies have their own eighth of the heap. One that does not fit, or outgrows it, is given up with an `unworkable` alarm for each of its rules, and fetched when it fits.
 
 **Considered and not built.** Paging through a frozen image would never finish on a bag that changes 4,096 times during the copy. Keeping the old copy until the new one is whole doubles the heap that it needs.

@@ -4,8 +4,8 @@
 
 **Cause.** A holder that was voted out keeps its copy, and forcing looked once at that copy's own idea of a leader.
 
-**Fix.** Heartbeats say who leads and where each leaderless log ends. `Forcing` watches for 3 s, takes only a group that nobody led and whose live members are too few to elect, and leaves it to the newest log.
+**Fix.** Heartbeats say who leads and where each leaderless log ends. `ForcedRecovery` watches for 3 s, takes only a group that nobody led and whose live members are too few to elect, and leaves it to the newest log.
 
 **Cost.** Forcing takes 3 s longer.
 
-**Tests.** `ForcingTest`, `SeededLifeTest`.
+**Tests.** `ForcedRecoveryTest`, `SeededLifeTest`.

@@ -12,4 +12,4 @@ If the edit had added a bag, the backup was refused as "changing".
 
 **Cost.** That refusal. The files cannot be made again from the plans, whose templates and globs are expanded.
 
-**Tests.** `ForcingTest.aForcedCatalogsOlderFilesAreNotPlannedAgainstOrBackedUpAsThoseInForce`.
+**Tests.** `ForcedRecoveryTest.aForcedCatalogsOlderFilesAreNotPlannedAgainstOrBackedUpAsThoseInForce`.

@@ -13,4 +13,4 @@ It also skips 1,024 addresses in each cell, as a restore does, for devices that 
 
 **Not covered.** If a building's own log lost those versions too, nothing knows its newer devices. Wipe them, as after a restore.
 
-**Tests.** `ForcingTest`.
+**Tests.** `ForcedRecoveryTest`.

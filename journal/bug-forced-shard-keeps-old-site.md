@@ -8,4 +8,4 @@
 
 **Cost.** One question for each at each change of a shard's leader.
 
-**Tests.** `ForcingTest`.
+**Tests.** `ForcedRecoveryTest`.

@@ -8,4 +8,4 @@
 
 **Cost.** One field in a snapshot's header.
 
-**Tests.** `ForcingTest`.
+**Tests.** `ForcedRecoveryTest`.

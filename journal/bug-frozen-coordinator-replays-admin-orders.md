@@ -12,7 +12,7 @@ site came back and deleted a committed tuple, and a backup was restored a second
 | where it lay | what stops it |
 |---|---|
 | In the socket, or in the network before it | The node waits 50 ms, and drops an order whose connection has been closed. |
-| In a node that stood still | `Stillness` notices over 5 s on either clock. Orders from before then, or from the 2 s after, get a 503. |
+| In a node that stood still | `PauseDetector` notices over 5 s on either clock. Orders from before then, or from the 2 s after, get a 503. |
 | Between two steps of a restore | Each request to a leader asks both questions again. |
 | Between the node and the leader | The node first draws a stamp from the leader, which drops the order if that is 3 s old. The node gives up no sooner. |
 
@@ -22,4 +22,4 @@ Weighed and not built: an id from the client, kept in the log. It needs a logged
 
 **Cost.** Each order takes 50 ms and one round trip between coordinators longer. A client that hangs up in the middle of a restore now leaves it unfinished, and paused. A leader of 0.2.0 gives no stamp.
 
-**Test.** `LateOrderTest`, `StillnessTest` and `AdministrationTest.anOrderIsNoLongerAwaitedOnceItsClientHasHungUp`.
+**Test.** `LateOrderTest`, `PauseDetectorTest` and `AdminRoutesTest.anOrderIsNoLongerAwaitedOnceItsClientHasHungUp`.

@@ -18,6 +18,6 @@ are awake (`CallEscort`). That needs nothing of the gateway after the call, and 
 device spent 3% and 25% more after the first fix. How much of that is luck is not known, since any change to the radio gives a seed other losses.
 The copies are about ten frames for each call that has an outcome, and go only while the gateway keeps freezing.
 
-**Test.** `StrainTest.anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall`, with freezes of up to 1.1 s. The first fix still serves a gateway that is behind, in
+**Test.** `ProcessorPressureTest.anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall`, with freezes of up to 1.1 s. The first fix still serves a gateway that is behind, in
 `anOutcomeReachesASleeperThoughTheGatewayIsFarBehind`. The independent check then kept both time bounds through 40 s of that fault, on seed 9202 with only 5 s of brief faults.
 It failed `enough-commits`, with 79% of the `consult` requests where 80% must commit; the gateways were starved for two fifths of that short run.

@@ -55,7 +55,7 @@ The whole `--peak --blackouts --seed 9201`, at a6698c85 on 32 cores of which tes
 Coordinators that shared too few cores handed their buildings round. A follower looks fit because it has little to do, and each hand-over aborts what is undecided.
 The run of 150 cells had 33 such rests in its first three and a half minutes. Resting less readily was rejected: it would also keep a leader that is really slow.
 
-Now a node's heartbeat says how long its tasks waited if it was starved within 15 s of a take-over. A node that has handed over in the last five minutes does not count on those that fared about as badly as it does (`VainHandovers`).
+Now a node's heartbeat says how long its tasks waited if it was starved within 15 s of a take-over. A node that has handed over in the last five minutes does not count on those that fared about as badly as it does (`FailedHandovers`).
 On the virtual clock, with whoever leads starved, a building changed leader 40 times in 100 s. It now does so at most five times among three nodes and seven among five, and then stays. The run of 150 cells was not repeated.
 A machine that lacks the cores for its load still serves late, which no choice of leader can mend.
 
@@ -70,7 +70,7 @@ The same seed then passed 44 of 44, on a less busy machine, and the slowed leade
 **Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.
 After an abort a busy rule needs eleven commits to be back at twelve firings. Devices with old commits are called at a change of gateway, though some only lacked their acknowledgement.
 
-**Tests.** `StrainTest`, `ThreadLoopTest.aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext`, `BrokenChainTest`, `RosterTest` and `CrowdedCellTest`. Each fix has a planted bug.
+**Tests.** `ProcessorPressureTest`, `ThreadLoopTest.aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext`, `BrokenChainTest`, `RosterTest` and `CrowdedCellTest`. Each fix has a planted bug.
 
 ## Still open
 

@@ -8,4 +8,4 @@
 
 **Cost.** It copies all of it again.
 
-**Tests.** `ForcingTest`, `SeededLifeTest`.
+**Tests.** `ForcedRecoveryTest`, `SeededLifeTest`.

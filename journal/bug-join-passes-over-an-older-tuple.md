@@ -10,7 +10,7 @@ The first then committed with the newer patient, in 30 of 30 rounds. The two com
 **Fix.** The matcher tells of each place at which it turns back (`DeadEnd`). The branch holds those, so a put or a take that would open one is chained after it, and it rests on undecided transactions that closed one.
 A promise logs them, from cluster version 3 on.
 
-The home keeps each round that failed (`Refutation`). With its last request, each shard plays its part of them again (`Rechecks`), and holds their dead ends. If one would now go otherwise, the search starts again
+The home keeps each round that failed (`RefutedRound`). With its last request, each shard plays its part of them again (`Rechecks`), and holds their dead ends. If one would now go otherwise, the search starts again
 with all lines early, and after that every 50 ms.
 
 **Weighed and not built.** A version for each bag, compared between rounds: any change of a busy bag would have undone the search. Checking in every round: that is cubic in the number of choices.

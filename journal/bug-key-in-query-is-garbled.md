@@ -8,4 +8,4 @@
 
 **Cost.** Such requests are now refused.
 
-**Test.** `TransactionsTest.aKeyInTheQueryIsUtf8WhetherOrNotItIsPercentEncoded` and `anAddressThatIsNotUtf8IsRefused`.
+**Test.** `TransactionRoutesTest.aKeyInTheQueryIsUtf8WhetherOrNotItIsPercentEncoded` and `anAddressThatIsNotUtf8IsRefused`.

@@ -8,4 +8,4 @@
 
 **Cost.** A founding listens for 0.4 s first, and needs all of three or four of five.
 
-**Tests.** `LineageTest`.
+**Tests.** `CatalogEpochsTest`.

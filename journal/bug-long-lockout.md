@@ -10,7 +10,7 @@ Also `rule-rests-after-outage`, `rule-waits-for-others-waste` and `moving-value-
 A commit's refund was lost when firings overlapped, and each refusal started the quiet minute again.
 
 **Fix.** `Troubles` notes what each round failed of, where the shard can see that end. After three failures and 0.04 of a day, the rule wakes nobody while the trouble lasts, and is tried when it
-has been over for 2 to 7 s. So little is wasted that there is nothing to pay off. `Ration` keeps waste for each cause and each transaction, and paces a rule only by its own.
+has been over for 2 to 7 s. So little is wasted that there is nothing to pay off. `DeviceBudget` keeps waste for each cause and each transaction, and paces a rule only by its own.
 In the bugs' scripts the rules are back at once, and the last of twelve `safety` rules that share a counter within 0.3 minutes.
 
 `no-match-forgotten` no longer allows for pacing, and the soak's probes excuse `budget` only by the device's meter. In `battery-bound` a commit
@@ -18,7 +18,7 @@ now accounts only for its own cost, where one used to lift the limit on waste.
 
 **Cost.** A rule in trouble has more aborted attempts on record, which wake nobody.
 
-**Test.** `RationTest`, and the two tests in `BatteryRationTest` of a rule that is back within ten seconds. `DeadRadioTest` has the dead fan.
+**Test.** `DeviceBudgetTest`, and the two tests in `BatteryRationTest` of a rule that is back within ten seconds. `DeadRadioTest` has the dead fan.
 
 ## What that fix left
 

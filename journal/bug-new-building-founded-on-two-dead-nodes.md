@@ -10,4 +10,4 @@
 
 **Cost.** Those nodes hold less than their share until the next site or change of members.
 
-**Test.** `LineageTest.buildingsThatAreAddedWhileTheIdleCoordinatorsAreDeadBeginOnTheLiving`.
+**Test.** `CatalogEpochsTest.buildingsThatAreAddedWhileTheIdleCoordinatorsAreDeadBeginOnTheLiving`.

@@ -16,4 +16,4 @@ protocol 3 gains it too. A gateway also [remembers its highest epoch](bug-backup
 
 **Not covered.** Such a cluster numbers parts from 1 again, so a recorded prepare and commit of the old one can still move a device that has just restarted. A new epoch or new credentials ends that.
 
-**Tests.** `JoiningTest.twoBootsThatAreGivenOneEpochShareNoNonce`, `LostLogTest`.
+**Tests.** `JoinHandshakeTest.twoBootsThatAreGivenOneEpochShareNoNonce`, `LostLogTest`.

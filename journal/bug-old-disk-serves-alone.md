@@ -8,7 +8,7 @@
 
 **Cost.** With one replica and two coordinators, a shard that restarts waits for the other node, or for `--force-recovery`.
 
-**Tests.** `LineageTest`.
+**Tests.** `CatalogEpochsTest`.
 
 **A bug of the fix.** A lone node whose first cluster file had listed three never led again, and its advice, to take the others out of the file, did not help:
 its directory was counted too. Only the file counts now, since a node cannot dial what the file lacks (`FirstStartTest`).

@@ -8,4 +8,4 @@
 
 **Cost.** 19 bytes a message between coordinators.
 
-**Tests.** `LineageTest`, `SeededLifeTest`, `test_recovery.py`.
+**Tests.** `CatalogEpochsTest`, `SeededLifeTest`, `test_recovery.py`.

@@ -18,4 +18,4 @@ stands apart if it has no catalog, or a site that is no longer kept. The directo
 
 **Not covered.** Before the version has risen, as in 0.2.0. See [old-bugs-last-through-an-upgrade](bug-old-bugs-last-through-an-upgrade.md).
 
-**Tests.** The cases on upgrades in `LineageTest`.
+**Tests.** The cases on upgrades in `CatalogEpochsTest`.

@@ -8,7 +8,7 @@
 
 **Passed over.** Calling each device ok would be as wrong for one that had failed. A flag in the device's shard would not reach a rule of another building.
 
-**Fix.** A restore notes each device that it leaves without health as `Unjudged`: a tuple of its name alone, which no line fits, no client sees, and the first diagnosis replaces.
+**Fix.** A restore notes each device that it leaves without health as `UnknownHealth`: a tuple of its name alone, which no line fits, no client sees, and the first diagnosis replaces.
 It is fed to other buildings with the rest of the bag. While a `when` line reads such a device, the rule begins no match that rests on a `none` of it, and ends no fired match for lack of its tuple.
 A match that holds whatever the device turns out to be fires at once.
 

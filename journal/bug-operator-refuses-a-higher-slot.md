@@ -4,7 +4,7 @@
 
 **Cause.** An override was one bit for the whole device. The shard refused on that bit without asking, and so did the voter.
 
-**Fix.** Commands and other writers have ranks (`Gauge.rank`). A part gets past an override if its weakest command outranks every other writer on the device. A flag such as `out-of-service` is above all ranks.
+**Fix.** Commands and other writers have ranks (`ReadbackCheck.rank`). A part gets past an override if its weakest command outranks every other writer on the device. A flag such as `out-of-service` is above all ranks.
 The shard leaves that to the gateway, which alone has fresh priority arrays. A minimum on time is a rank too, that of slot 6.
 
 **What the vote alone would not have mended.** A gateway carries out one part at a time. A part that the operator holds up stays pending, and so does the release of the first `safety` hold, since the output then shows the operator's value.

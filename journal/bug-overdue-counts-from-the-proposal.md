@@ -4,7 +4,7 @@
 
 **Showed.** A commit waited 8 s for a majority, and its fan had died. The part showed `overdue` within 8 s of the commit, where its bound is 15 s. It was truly pending, so the alarm is early and not false.
 
-**Cause.** `Pending.dueUs` counted from the time in the decision's fact, which is when it was proposed.
+**Cause.** `PendingParts.dueUs` counted from the time in the decision's fact, which is when it was proposed.
 
 **Fix.** `SlowCommits` logs `PartsDated` (cluster version 3), and a dated part counts from that date. A part is dated only once.
 A leader dates the parts of an entry of its own that took a second or more to commit.

@@ -10,4 +10,4 @@
 
 **Cost.** Those 2 s. A forward step of the date and time by over a minute costs them too.
 
-**Test.** `StillnessTest` and `LateOrderTest.anOrderThatIsNoLongerAwaitedGoesNoFurther`.
+**Test.** `PauseDetectorTest` and `LateOrderTest.anOrderThatIsNoLongerAwaitedGoesNoFurther`.

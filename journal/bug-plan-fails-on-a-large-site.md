@@ -20,4 +20,4 @@
 
 `plan` and `keys` were slow for a second reason. They paged through the devices of all buildings, and each page asks every building for a page. They now list one building at a time, which gave the second figures. The machine's load was not the same for both.
 
-**Tests.** `AdministrationTest.aFileOfTwentyMillionCharactersComesBackWhole`.
+**Tests.** `AdminRoutesTest.aFileOfTwentyMillionCharactersComesBackWhole`.

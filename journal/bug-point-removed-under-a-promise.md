@@ -4,7 +4,7 @@
 
 **Cause.** A change of points vacated nothing.
 
-**Fix.** It does now, as does the removal of a store bag. For state that is already so, a snapshot passes over tuples and holds of no point, and a join removes them (`Snapshots.conform`).
+**Fix.** It does now, as does the removal of a store bag. For state that is already so, a snapshot passes over tuples and holds of no point, and a join removes them (`JoinSnapshots.conform`).
 
 **Cost.** As for a rename.
 

@@ -9,4 +9,4 @@ failed just after another was never counted either.
 
 **Cost.** None to attempts that commit.
 
-**Test.** `RationTest.failuresInQuickSuccessionArePacedToo`, and `aRuleThatAlwaysFailsJustAfterAnotherIsPacedToo`.
+**Test.** `DeviceBudgetTest.failuresInQuickSuccessionArePacedToo`, and `aRuleThatAlwaysFailsJustAfterAnotherIsPacedToo`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `ForcingTest`, `AuditTrailTest`, `test_recovery.py`.
+**Tests.** `ForcedRecoveryTest`, `AuditTrailTest`, `test_recovery.py`.

@@ -12,4 +12,4 @@ and refused every transaction without asking the device. With equal points the s
 
 **Cost.** A device whose incarnation changes in the middle of its handshake is challenged once more.
 
-**Tests.** `JoiningTest.aLateJoinOfAnEarlierLifeDoesNotCountOnceTheDeviceHasJoinedThroughTheBackup`, which fails without the fix. `FailingSeedsTest` keeps the seed.
+**Tests.** `JoinHandshakeTest.aLateJoinOfAnEarlierLifeDoesNotCountOnceTheDeviceHasJoinedThroughTheBackup`, which fails without the fix. `FailingSeedsTest` keeps the seed.

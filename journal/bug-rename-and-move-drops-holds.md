@@ -4,7 +4,7 @@
 
 **Cause.** The shard found renames by cell and address, and the catalog by hardware id.
 
-**Fix.** `Succession` works out once which device carries on which. `plan`, the catalog and the shard all use it.
+**Fix.** `DeviceSuccessors` works out once which device carries on which. `plan`, the catalog and the shard all use it.
 
 **Cost.** Such an edit is refused until the cluster is at version 3, since older replicas would apply it differently.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only the names that renamed devices gave up were vacated, not those that they took.
 
-**Fix.** Every name that gets another unit or cell is vacated (`Succession.unseated`), and a prepared branch is waited for.
+**Fix.** Every name that gets another unit or cell is vacated (`DeviceSuccessors.unseated`), and a prepared branch is waited for.
 
 **Cost.** `apply` waits for the branch's home. The edit's other bags are opened again meanwhile.
 

@@ -11,4 +11,4 @@ for [every use of those files](bug-forced-catalog-passes-old-files-as-in-force.m
 
 **Cost.** That refusal.
 
-**Test.** `ForcingTest.noUnitIsReplacedUntilAForcedCatalogHasTheFilesThatItsBuildingsRun`.
+**Test.** `ForcedRecoveryTest.noUnitIsReplacedUntilAForcedCatalogHasTheFilesThatItsBuildingsRun`.

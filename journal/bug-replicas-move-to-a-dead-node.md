@@ -10,4 +10,4 @@
 
 **Cost.** A node that is down at an `apply` or `member add` gets its share only at the next.
 
-**Test.** `LineageTest.noReplicaIsMovedToADeadCoordinator`.
+**Test.** `CatalogEpochsTest.noReplicaIsMovedToADeadCoordinator`.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a device sent one frame in 2 to 4 s, with its 8 oldest samples. The backlog filled and stayed full, and the smoke reading queued behind some 150 others.
 
-**Fix.** `Patience.savesOnReports`: rare reports go on only while one of them holds the whole backlog, or the backlog is all of one point and there is no lock. Otherwise the device reports as usual until it has caught up.
+**Fix.** `RetransmitTimer.savesOnReports`: rare reports go on only while one of them holds the whole backlog, or the backlog is all of one point and there is no lock. Otherwise the device reports as usual until it has caught up.
 In simulation, at 8 and 10 samples a second, the rule committed after 0.8 to 5.4 s. Most of that is the wait for room in a full backlog.
 
 **Test.** `RestlessPointTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** A backup's revocations were generations by node name, and were applied to another authority's certificates, which count from zero.
 
-**Fix.** They name their credentials, by the start of the first token's hash, and `Revoked.restored` passes over those of any others.
+**Fix.** They name their credentials, by the start of the first token's hash, and `RevocationBackup.restored` passes over those of any others.
 
 **Not covered.** A backup that does not name its credentials is taken to be of these, which is the safe side.
 

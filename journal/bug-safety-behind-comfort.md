@@ -9,4 +9,4 @@ for them. In the bug's script the rule commits as its fan returns.
 
 **Cost.** Urgent work can take a device 0.1 of a day further, which is inside the three days of the table.
 
-**Test.** `BatteryRationTest.comfortCommandsCannotUseUpWhatASafetyRuleNeeds`, and `RationTest.aSafetyRuleIsSlowedOnlyByItsOwnFirings`.
+**Test.** `BatteryRationTest.comfortCommandsCannotUseUpWhatASafetyRuleNeeds`, and `DeviceBudgetTest.aSafetyRuleIsSlowedOnlyByItsOwnFirings`.

@@ -9,7 +9,7 @@
 **Tried.** It had its head start again for the first three changes of the bag that stopped it. That left a bag which changes more often, and one in another building, of which the home has no news.
 
 **Fix.** It no longer guesses from news. A look binds and rehearses its lines at the low rank, which is quick because it chains to the others. If all can be met, it lets go and begins again with its head start, before
-any device is woken. It also looks 10 ms ahead of others that the same news has woken. `Standing` has both.
+any device is woken. It also looks 10 ms ahead of others that the same news has woken. `TransactionRank` has both.
 
 **Cost.** One more round without radio, which is a trip to each other building that it names. A stuck transaction no longer pushes anybody aside.
 

@@ -8,7 +8,7 @@
 
 **Cost.** None known.
 
-**Tests.** `LineageTest`.
+**Tests.** `CatalogEpochsTest`.
 
 **A second example.** A node that had died less than 1.5 s before the `apply` still seemed up, and was made a founder. A later site that adds a building now
 waits first until each node has answered a new directory or is seen to be down. That costs one more entry in the catalog, and up to 1.5 s beside a node that

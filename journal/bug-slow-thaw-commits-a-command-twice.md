@@ -10,4 +10,4 @@
 
 **Cost.** 50 ms for each transaction through that node in those five minutes, also after a forward step of its clock by over a minute.
 
-**Test.** `StillnessTest`, `AdministrationTest.anOrderIsNoLongerAwaitedOnceItsClientHasHungUp` and `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill`.
+**Test.** `PauseDetectorTest`, `AdminRoutesTest.anOrderIsNoLongerAwaitedOnceItsClientHasHungUp` and `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill`.

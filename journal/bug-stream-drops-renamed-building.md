@@ -10,4 +10,4 @@
 
 **Cost.** A stream asks each former shard once a second. A look-up without a building has no answer while a former shard has no leader.
 
-**Test.** `ReadersTest.aReaderThatResumesGetsTheLastOutcomesOfAFormerBuildingOrIsToldOfThem`, `TransactionsTest.aLookUpFindsTheKeyOfABuildingThatHasBeenRenamed`.
+**Test.** `ReadersTest.aReaderThatResumesGetsTheLastOutcomesOfAFormerBuildingOrIsToldOfThem`, `TransactionRoutesTest.aLookUpFindsTheKeyOfABuildingThatHasBeenRenamed`.

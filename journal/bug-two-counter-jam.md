@@ -8,7 +8,7 @@
 
 **Tried.** An independent check found that short patience for a younger transaction that has its votes passes on a quick network, but not with 10 ms between coordinators. It was not built again.
 
-**Fix.** A home whose transactions have queued for its own counter behind another shard's takes that counter in the order of the buildings' names, for ten minutes (`Crossings`). Only a step that shares no variable with the
+**Fix.** A home whose transactions have queued for its own counter behind another shard's takes that counter in the order of the buildings' names, for ten minutes (`ContendedBags`). Only a step that shares no variable with the
 others moves. Homes that never cross keep the old order, in which a slow shard cannot hold their counter.
 
 | between coordinators | served, of 718 | median wait | aborts |

@@ -6,7 +6,7 @@
 
 **Cause.** A tick, or a gateway's message, had no input to set aside.
 
-**Fix.** Each part of the tick, and the hearing of each cell, is a duty with a name. One whose error repeats is left out by `Duties` for 2 to 64 s at a time, until it works.
+**Fix.** Each part of the tick, and the hearing of each cell, is a duty with a name. One whose error repeats is left out by `DutyGuard` for 2 to 64 s at a time, until it works.
 This was first rejected as giving wrong answers. That holds only for some duties, such as the clock. While one of those is left out the shard is halted, and says why.
 
 **Cost.** Two changes of leader before a duty is left out, and about one a minute while the error lasts. After a vital duty's error has ended, the building may stay halted for up to 64 s, unless the alarm is acknowledged.

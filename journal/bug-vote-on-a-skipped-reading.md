@@ -16,4 +16,4 @@
 **Showed.** Three of 200 starved simulations failed `no-false-miss`. In the two that were traced, a sensor had voted on `true`, read `false` and `true` again, and the `false` reached the log only as a summary. The rule saw two matches, and recorded the first as missed.
 Its firing went on with a new vote, and the commit named the reading from before the break.
 
-**Cause.** `Ballots` held only the newest reading against the bound lines. **Mended.** A summary's least and greatest break parts and claims as a logged reading does.
+**Cause.** `VoteCounter` held only the newest reading against the bound lines. **Mended.** A summary's least and greatest break parts and claims as a logged reading does.

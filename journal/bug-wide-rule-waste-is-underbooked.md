@@ -4,7 +4,7 @@
 
 **Cause.** A failed try was booked as half a second of listening, but one of a crowd listens after each of many calls. The estimate of the round's time knew nothing of collisions.
 
-**Fix.** `Listening.IN_A_CROWD` books that listening, and gateways report how much slower their crowds are. The worst device of the bug's scenario spent 0.19 of a day.
+**Fix.** `AwakeTime.IN_A_CROWD` books that listening, and gateways report how much slower their crowds are. The worst device of the bug's scenario spent 0.19 of a day.
 
 `no-bag-blocked` took a run of the immediate answers to such a rule for a blocked bag. It now passes over an abort within 50 ms of a rule of 16 bags or more.
 

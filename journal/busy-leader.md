@@ -12,7 +12,7 @@ the first two to the next leader, which is why it never ended. The shares are fr
 | task | now |
 |---|---|
 | Installing a plan, which parses every rule on every member | Still one task. Unchanged rules are not parsed again. |
-| Taking over: copying the state through its snapshot form, and starting every waiting firing | A direct copy (`Capture`), and 64 starts at a time |
+| Taking over: copying the state through its snapshot form, and starting every waiting firing | A direct copy (`StateSnapshot`), and 64 starts at a time |
 | A snapshot | The loop copies references, and another thread encodes |
 | Status, which the console and the runner poll: 10% of the thread | One pass over an array |
 | The sweep of `health`, every 10 s | 1,000 devices a tick |
@@ -28,11 +28,11 @@ the first two to the next leader, which is why it never ended. The shares are fr
   needs no clock: the queue stays short, and the backlog is of firings that hold nothing. Its price is that a firing which
   starts late has lost the vote in its report, so a shard that has fallen behind does less than one that has not.
 - **Fresh votes.** A vote's age now includes the age of the oldest uncommitted entry, and at the first asking the worst
-  lateness of the last 2 s (`Lateness`). A stall that begins after the proposal can still delay a commit.
+  lateness of the last 2 s (`LeaderLag`). A stall that begins after the proposal can still delay a commit.
 - **A second thread.** The committed copy, history and Raft were about two fifths of the leader's work. They stay on the log's loop and
   the leader gets its own (`Office`), if the node has loops to spare. Half of the simulated nodes take that path.
 - **A leader's own loop that hangs** would leave its log in office for good. The log's loop sends it ten probes a second, and
-  hands over once fifty in a row have gone without any being run (`Pulse`). Timing each probe would depose a leader with a backlog, and a
+  hands over once fifty in a row have gone without any being run (`ThreadWatchdog`). Timing each probe would depose a leader with a backlog, and a
   clock would count a collector's pause. Ending the process is simpler, but if the cause is in the shard's state, each next leader would
   hang too and take every other building down with it. The heartbeat names the group, or the leadership would come back every 10 s.
 

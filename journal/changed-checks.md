@@ -123,9 +123,9 @@ The planted bugs named here were run at 8fa5057.
 | `stale-wish-for-members`, `new-unit-keeps-the-address` | As strict. They are the same bugs in moved code, and the same tests catch them. |
 | `right-of-way-for-ever` | It **survived** at 70eae33, where a second limit also ended the starving. 8fa5057 left one limit and plants the bug there. It is caught, by the unchanged test. |
 | `aSafetyRuleThatFiresWithoutPause…` (26edf2b) | Stricter: the client has 1.5 s where it had 3. `safety-never-gives-way` is caught. |
-| `JoiningTest`, `SchedulerTest` (7b28939) | Stricter. One gained an assertion, and the other counts locks where it counted a kind of line that passed without the code. |
+| `JoinHandshakeTest`, `SchedulerTest` (7b28939) | Stricter. One gained an assertion, and the other counts locks where it counted a kind of line that passed without the code. |
 | The soak replays a seed whose last commit is on its way (6aef7aa) | Less strict, since it matched by bag and not by tuple. 8e58222 took it back. A short run now lasts a second past its last fault and excuses nothing, which is sound. |
-| `WebhookTest`, `PlanCompilerTest`, the fixtures, `Mischief`'s constant | Moved or extended, with the same assertions and values. |
+| `WebhookTest`, `PlanCompilerTest`, the fixtures, `ExtraFaults`'s constant | Moved or extended, with the same assertions and values. |
 | `match-timing` (a7b105e), the soak's calm (8a1fa4e), the tests of 4575721, three pauses (d303de7) | Each is stricter than what it replaced, and drops no case. |
 | `stream-complete` needs 4,096 outcomes after a gap (d303de7) | Stricter, and now stricter than the promise. It [raised a false alarm](independent-check.md#changes-that-accept-more) at a restore. No peak run had a gap under load, so that part has only its bad history. |
 
@@ -172,7 +172,7 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | `no-match-forgotten` passes over clock rules in a run that crosses a change of summer time | The old check would demand a second firing in the repeated hour. Only `TimeTest` now judges those nights. |
 | `no-silent-miss` passes over timed rules, and those on several sensors, if a device was interrupted or ever broke | A blind spot of a new check. The independent check has no rule on several sensors either. |
 | `final-bags` and `priority-array` pass over a device's empty snapshot | Only where the record has a `mismatch` fault for that device. |
-| A chain's pause in `FiringTest` is now tested on a `safety` rule | Other rules now pause for half of an attempt by design. `PaceTest` covers that, but no test has a chain of them. |
+| A chain's pause in `FiringTest` is now tested on a `safety` rule | Other rules now pause for half of an attempt by design. `FiringBackoffTest` covers that, but no test has a chain of them. |
 | The backlog in `SamplesTest` may hold more than 128 samples | The limit now follows from the backlog's share of RAM, so the test would follow a larger share too. |
 | A vote may be 1.9 s old, not 1.8 s | The promise is 2 s, and both `fresh-votes` checks still demand that. |
 | `EstimatesTest` allows 50 ms, where its first guess was 10 ms | A new test. Its median error is 13 ms, so it catches only a gross fault. |
@@ -192,7 +192,7 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | `BusyDoorTest`'s rule that fills its own queue | Its count was changed with the protocol, and is back as it was. It now also demands a second between firings. |
 | `WideCommitFailoverTest` allows a lock 30 s after the kill | The old assertion took a fresh vote for the next transaction for a stranded lock. Such a lock must now be taken after the commit and belong to the next one, and none may stand at the end. Its limits and seed are the same. |
 | Three witnesses behind one gateway halt their cell | The design changed. The test also demands that the rest of the building commits. |
-| `HoldTest`'s wrong priority, `Plant.always`, and a device that returns to its old address | Each still rejects its fault. `Plant.always` needs no act, but judges the first state, and every expected firing must still be served. |
+| `HoldTest`'s wrong priority, `DeviceOutputs.always`, and a device that returns to its old address | Each still rejects its fault. `DeviceOutputs.always` needs no act, but judges the first state, and every expected firing must still be served. |
 | Planted bugs | Two went with the shards' relay. `PartitionTest` remains, and `replication/no-detour` stands for the new relay. The others were moved with their code. |
 | The soak has more kinds of fault | An old seed now means another run, so a seed that once failed is no longer a test of its fault. Seed 10043824 has `BrokenChainTest`. |
 | `test_modbus` looks for 77 as a whole word | It had matched a port number. |
@@ -217,8 +217,8 @@ demo checks or the planted bugs. No test was deleted or switched off. It ran the
 |---|---|
 | `priority-array` puts off the shard's end of a long hold by its time without a majority (f5925f64) | The promise changed, and [the docs say so](../docs/guide/plant-safety.md). Without a wall clock a shard cannot count its own outage, and a wall clock ended holds early. Ending early still fails, and so does outlasting the device's own count, so it matters only if the device was off too. It has no history of its own; `HoldTest` has the case. |
 | `alarms-kept` and `no-silent-miss` count acknowledged alarms | The old checks were wrong once a person acknowledged one. The sum must still be exact. They take the shard's word that a person did. |
-| A building whose cells all share one gateway's secrets halts those cells, not itself (`WitnessesTest`) | The design changed, since a thief could mislead its backup. The old case now has two unpaired gateways, and the same assertions. |
-| `TurnstileTest` waits 14 s for a slowed report, where it waited 10 s | The test is newer than e6c8f5bd, and followed the design. It now also demands the offer within 1.6 s. No promise bounds the wait of an overloaded leader's reports. |
+| A building whose cells all share one gateway's secrets halts those cells, not itself (`DevicesAheadTest`) | The design changed, since a thief could mislead its backup. The old case now has two unpaired gateways, and the same assertions. |
+| `CreditGateTest` waits 14 s for a slowed report, where it waited 10 s | The test is newer than e6c8f5bd, and followed the design. It now also demands the offer within 1.6 s. No promise bounds the wait of an overloaded leader's reports. |
 | The ideal cell of `shard-bench` offers no vote while its last report is unanswered | That is what firmware does. It changes the benchmark's load once the leader is behind, so overload figures from before it do not compare. |
 | `FeedCursorTest` no longer expects the gap to ride on the next reading | A boot is now a change of its own, which `SensorTrustTest` demands. A boot that 0.1.0 logged still moves no cursor. |
 

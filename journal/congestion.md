@@ -27,9 +27,9 @@ So a starved leader was sent more than a calm one, and `safety` waited in the sa
 | Transactions that waited at the leader took the whole window | Reports get a tenth to a half of it. |
 | With the newest first, an event was passed over for 35 s | After 10 s a firing goes first. |
 | A turn of 25 ms is less than a shared core gives, so the window stayed at two | 50 ms |
-| Hand-overs at the start and end of a shortage of all | `LeadingFitness` waits those out. Two very late samples are enough to lengthen the elections' time-outs. That last change came after the full-size runs, and is unmeasured there. |
+| Hand-overs at the start and end of a shortage of all | `LeaderEligibility` waits those out. Two very late samples are enough to lengthen the elections' time-outs. That last change came after the full-size runs, and is unmeasured there. |
 | The compiler throws code away when a branch first runs | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` |
-| A starved gateway spent all its time opening repeated frames | `FrameRation`, and strain rises faster in long turns. |
+| A starved gateway spent all its time opening repeated frames | `FrameQuota`, and strain rises faster in long turns. |
 
 ## Every small run
 
@@ -50,7 +50,7 @@ Single runs of `benchmarks/overload`, on five cores of a busy machine whose spee
 | the same at 400 a second, on a new seed | 150 | 0.8 s |
 | Gateways at three tenths, 60 cells | 112; 7 once they had become cheaper, and so got less | 5.5 s; endless |
 | and faster strain, with rare heartbeats | 7 | endless |
-| and `FrameRation`, with the compiler's options | 95 | 2.0 s |
+| and `FrameQuota`, with the compiler's options | 95 | 2.0 s |
 | Coordinators at a quarter, 70 cells in five buildings, all changes | 94 | 1.0 s |
 | and the optimising compiler and background threads at nice 15 (not kept) | 146 | 2.1 s |
 | Without that, on a new seed and the newest build, whose quarter is a seventh smaller | 69 | 2.1 s |
@@ -59,7 +59,7 @@ The two gateway runs at 7 a second missed the action bound. No other failed a ch
 
 ## Costs
 
-The compiler's options cost a calm coordinator about 7% more processor time. They cut the compiler's share of a starved gateway from 42% to 11%, in the run that also brought `FrameRation`.
+The compiler's options cost a calm coordinator about 7% more processor time. They cut the compiler's share of a starved gateway from 42% to 11%, in the run that also brought `FrameQuota`.
 A lower priority gave more commits, but also stalls of over a second, by guess while such a thread held a lock of the virtual machine. So it was not kept.
 
 ## Probes, copies and an age counted twice

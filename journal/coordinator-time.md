@@ -58,7 +58,7 @@ So a few milliseconds in the log show in the median and in the charge, since dev
 
 A wake costs an idle node about 130 µs, and most were its own timers'. They now fall on the same round times, and the watchdog looks more rarely. A reading that sets nothing off leaves its cell at rest,
 and the notes of when devices were heard share an entry a second. Under a profiler that took 0.74 cores to 0.55 and halved the wakes; the parts were not measured apart. On the idle machine it was **0.39**.
-Those builds also had the `Sentry` look keenly only after a second of work. That delayed an election by up to 40 ms and was taken back, which adds up to 80 wakes a second to each node, not measured.
+Those builds also had the `FailureDetector` look keenly only after a second of work. That delayed an election by up to 40 ms and was taken back, which adds up to 80 wakes a second to each node, not measured.
 Over a third of what is left is sockets, mostly for 600 heartbeats a second, on which a backup gateway's take-over rests.
 
 ## The other targets

@@ -3,7 +3,7 @@
 **The problem.** Three ordinary edits did harm in silence: [a narrower `max`](bug-apply-disarms-safety-rule.md), [a renamed bag](bug-apply-drops-a-full-bag.md) and [a new holiday](bug-apply-ignores-bag-edit.md).
 `plan` hinted at each, but nothing makes anybody run `plan`, and a rollback or an API client never does.
 
-**Where.** In the catalog, beside the survey of holds, from the plans before and after and from what the shards say now. `plan` calls the same classes (`Disarming`, `TupleLosses`, `IdleEdits`) with what the API tells it.
+**Where.** In the catalog, beside the survey of holds, from the plans before and after and from what the shards say now. `plan` calls the same classes (`DisarmedRules`, `TupleLosses`, `IdleEdits`) with what the API tells it.
 
 **What counts as disarming.**
 

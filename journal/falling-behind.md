@@ -13,9 +13,9 @@ Each was found in the collector's log or a profile of real processes, and each m
 | `rouse run` let G1 grow its workers' heaps, and touch the new memory inside a pause | Pauses of 0.3 to 2 s, each with a larger heap after it | Heaps start large enough. Gateways and devices have the parallel collector and a large young generation. |
 | A coordinator that had paused took itself for starved, and handed over | "is short of processor time" before each election | Mostly gone with the pauses. It still happened in two 900-cell runs of six. |
 | A roster was sent again after 300 ms, which voided the answer to the last | Opening sessions was 9% of a leader that committed nothing | Only when the gateway says that it is lost, or after 3 s |
-| A leader's timers went ahead of its queue, so it missed every heartbeat and called every gateway at each tick | By reading | The tick waits in the queue, and judges by when it joined it (`Lateness`) |
+| A leader's timers went ahead of its queue, so it missed every heartbeat and called every gateway at each tick | By reading | The tick waits in the queue, and judges by when it joined it (`LeaderLag`) |
 | A loop read up to 256 datagrams from each socket, and then ran only 64 tasks | By reading: a gateway took in repeats faster than the outcomes that would end them | It runs all that is queued before it reads again |
-| A leader logged every sample, declined every offer and aborted every waiting firing before it had time for a commit | 2,400 commits a second under load, and 6,700 once the load ended | Reports wait at the gateways (`Intake`, `Turnstile`) |
+| A leader logged every sample, declined every offer and aborted every waiting firing before it had time for a commit | 2,400 commits a second under load, and 6,700 once the load ended | Reports wait at the gateways (`Intake`, `CreditGate`) |
 
 The first, third, fourth and fifth were changed together, so their gains were not measured apart.
 

@@ -16,9 +16,9 @@ on profiles and counts.
 | One table of bag numbers for all maps (`BagMap`); devices share their points, and rules their patterns | `HashMap.getNode` 21.5% | 8.4%, and 4.3% in the table |
 | The trace keeps chains and plain fields, not collections and builders | look-ups of open parts 5.5% | 4.0% |
 | Log entries are encoded on the log's loop | 8.5% | moved, not removed |
-| Votes and acknowledgements that the shard cannot use yet share a message (`Gathering`) | 10.3 messages a firing | 7.1; simulated p99 267.8 ms without and 268.6 with, on 56,285 firings |
+| Votes and acknowledgements that the shard cannot use yet share a message (`ItemBatcher`) | 10.3 messages a firing | 7.1; simulated p99 267.8 ms without and 268.6 with, on 56,285 firings |
 | A loop wakes each socket thread once for all its tasks at hand (`LoopThread`) | 9% of the real thread | not profiled again |
-| A new firing starts ahead of the backlog | 14.4 to 15.6 messages a commit, in overload | 11.3 to 12.7 (both before `Gathering`) |
+| A new firing starts ahead of the backlog | 14.4 to 15.6 messages a commit, in overload | 11.3 to 12.7 (both before `ItemBatcher`) |
 
 ## Every run on real processes
 

@@ -16,7 +16,7 @@ tables differ by about 1 ms of p99 there by chance. [Benchmarks](../docs/referen
 | Short frames: a vote in 2 bytes, an outcome in 2 or 3 a device | Each hop costs 2.2 ms and 32 µs a byte. |
 | The gateway sends each device its timers, as a **brief** | Only the gateway knows the path and the load. It then also knows when the device listens. |
 | A reporter takes its room's call as its receipt, and sleeps until its outcome is due | Most of a sensor's charge went on listening for "logged". |
-| Repair by probability (`Chase`) | A missing vote means asleep, lost or on its way, and each has its own cheapest cure. |
+| Repair by probability (`MissingAnswer`) | A missing vote means asleep, lost or on its way, and each has its own cheapest cure. |
 | Acknowledgements wait up to 3.6 s for a ride | The next vote acknowledges the last commit for nothing. |
 | A device that nobody answers goes quiet, by how long its own frames queue | This is what ends the collapse. |
 

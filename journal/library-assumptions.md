@@ -44,8 +44,8 @@ both from snapshots a little older than the releases in use (5.2.0 and 4.2.8).
 |---|---|---|---|
 | A connect that we gave up on has failed | The MQTT client waits 60 s for the broker's answer, and the bridge 15 s. A session that opened in between showed `online` with no subscription. | It is closed, and the bridge starts over. | `BrokerTest` |
 | The read timeout bounds a request | Nothing bounds a write, and with TLS even closing waits for it. | Another thread writes large bodies, and is left behind. | `FailoverTest` |
-| Counts bound the heap | 2,000,000 tuples, 1,024 pages of answers and 4,096 outcomes a shard, and 20,000 waiting requests, can each be gigabytes. | Each is bounded in bytes. | `HeapTest`, `AccessTest` |
-| 4,096 changes of followed bags are small | Each may hold a tuple of 128 KB, and a whole bag is one change. They are in every snapshot too. | At most 4 MiB. The limit is fixed, since replicas must agree. | `HeapTest` |
+| Counts bound the heap | 2,000,000 tuples, 1,024 pages of answers and 4,096 outcomes a shard, and 20,000 waiting requests, can each be gigabytes. | Each is bounded in bytes. | `HeapLimitsTest`, `AccessTest` |
+| 4,096 changes of followed bags are small | Each may hold a tuple of 128 KB, and a whole bag is one change. They are in every snapshot too. | At most 4 MiB. The limit is fixed, since replicas must agree. | `HeapLimitsTest` |
 | A cursor counts the same decisions for ever | A new epoch may have lost the log's end. A reader of the stream that was ahead of it silently skipped as many new outcomes. | The cursor names its epoch. | `WatchTest` |
 | A written file is on disk | `rouse init` synced nothing, and deleted a key before writing its successor. | Write aside, sync, rename, sync the folder. | none: it takes a power cut |
 

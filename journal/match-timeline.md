@@ -11,7 +11,7 @@ The rule remembers its last commit and which matches are settled, each by a time
 |---|---|
 | Does it fire? | The match that stands has lasted, and holds no commit with these values. Unheard lines are presumed unchanged, since the firing's votes check that. |
 | Was it missed? | Only if it holds with every unheard line at its worst, and fails on both sides with each at its best. Otherwise they are asked, and then it "may have". |
-| One match or two? | Where only unknown lines carried it until another came to fit, they are asked (`Takeovers`). A sensor that boots takes over from itself. |
+| One match or two? | Where only unknown lines carried it until another came to fit, they are asked (`AmbiguousMatches`). A sensor that boots takes over from itself. |
 
 A pause is no special case: the steps follow what was heard in it. A new leader reads the same steps.
 

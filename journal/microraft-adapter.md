@@ -17,11 +17,11 @@ These were read, not run.
 **Options.** Rewriting messages and follower state on their way in and out would have kept its loops running while
 undoing most of what they decide. A Raft of our own would have given up its tested handlers. Neither was built. Chosen:
 its node is driven as plain calls (`Raft`), and keeps the term, role, log, members, vote granting, append checking and
-apply loop. Timers, sending, counting and snapshot transfer are ours (`Election`, `Leader`, `Feed`, `Follower`).
+apply loop. Timers, sending, counting and snapshot transfer are ours (`Election`, `Leader`, `FollowerProgress`, `Follower`).
 
 **The cost.** It uses `io.microraft.impl`, so the version stays pinned, and the commit rule is our code, tested only by
-our tests. What is left of the library is a few hundred lines' worth: if it gets in the way, replace `Raft`, `Models`
-and `Plugs`.
+our tests. What is left of the library is a few hundred lines' worth: if it gets in the way, replace `Raft`, `MicroRaftModels`
+and `MicroRaftAdapters`.
 
 **Results** on the virtual clock: two messages for each follower and entry, none for the commit; 20 a second for each
 follower when idle; commits under 2 ms while the leader's syncs take 450 ms; a follower that lost 5,000 entries repaired

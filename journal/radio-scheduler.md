@@ -140,7 +140,7 @@ A device stays attentive for 12 s after a meeting, and for a minute after a part
 
 ### Tuning
 
-The scheduler's tuned constants are the enum `Knob`, and their values are in `tuning.csv` beside it. Each has a value for a calm cell, for a
+The scheduler's tuned constants are the enum `TuningParameter`, and their values are in `tuning.csv` beside it. Each has a value for a calm cell, for a
 crowded one, for a full one and for bursts, and a factor for far devices. `benchmarks/tune` searches for better ones in the simulation, on new sites and on all kinds
 of radio at once. A cell is **swamped** while 24 devices or more are to be asked, or more than 48 hold locks. Its values are set by hand, and are checked
 with `benchmarks/targets rough`.

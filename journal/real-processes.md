@@ -10,7 +10,7 @@ simulation. It took 20 cores, the hardware ran 40 ms late at p99, and joining to
 | G1 on memory touched at the start, in place of ZGC | Rows 1 and 2. The first also lost more CPU to its host, so the gain is overstated. | kept |
 | Two JVMs for devices and two for gateways, each with several loops, in place of eight and eight | Late firings clustered at the start of the traffic, while 19 JVMs compiled the same code. | with the next two: 11.6 cores down to 5.6, lag 25 ms to 0.9 |
 | A loop reads its own UDP sockets | A thread for each radio cost 1.9 cores, and a hand-over for each datagram. | kept |
-| A thread that is woken all the time naps (`Pacer`) | Waking is dear in a virtual machine: half of a socket thread's samples were in the kernel. | Its own gain is **not established**: rows 3 and 4, with and without, were both starved. Gaps of 150, 200 and 400 µs were used. |
+| A thread that is woken all the time naps (`WakeupLimiter`) | Waking is dear in a virtual machine: half of a socket thread's samples were in the kernel. | Its own gain is **not established**: rows 3 and 4, with and without, were both starved. Gaps of 150, 200 and 400 µs were used. |
 | Less inlining on coordinators | The optimising compiler took 0.5 to 0.66 of a core on each, all through the run. | 0.04; rows 3 and 6 |
 | Coordinators without the optimising compiler | It would warm up at once. | **lost**: too slow for the census (row 7) |
 | A draining chain is not broken up (`Admission`) | Only `admit` collapsed, with thousands of `nok`. By reading: an older firing that had waited 300 ms sent the whole chain on the census back to the radio, and those returned as the older ones. | Rows 8 and 13 recover from a backlog. It went in with the inlining, so the two were not measured apart. |

@@ -6,7 +6,7 @@ The floor is one beat for each pair of nodes and one for each gateway.
 
 | part | design | lost |
 |---|---|---|
-| Raft | Leader and follower agree to rest, under the tokens of their nodes' beats (`Sentry`). | *Only watching for the node's silence:* a node that is emptied between two beats never stands, so its followers would sleep for ever. *A hash of the resting groups in each beat:* it differs whenever any group stirs. |
+| Raft | Leader and follower agree to rest, under the tokens of their nodes' beats (`FailureDetector`). | *Only watching for the node's silence:* a node that is emptied between two beats never stands, so its followers would sleep for ever. *A hash of the resting groups in each beat:* it differs whenever any group stirs. |
 | Time-outs | They grow by the lag of both nodes' loops, and a tick queues behind the messages. | A stand-in for each member sent 40 messages a second just when its loop was behind. It now speaks only to 0.3.0. |
 | The leader's tick | The pause is half the time since the last event, from 50 ms to 10 s. A duty with work asks for better. | *An exact timer for each of sixteen duties:* one that is forgotten would never run, where now it runs late. So a building still ticks every 10 s, and logs its clock every minute. |
 | The time in the log | Each second only while something is timed, and once when a member rejoins. | *Entries that thin out:* about fifteen for each lone event. |

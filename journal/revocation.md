@@ -37,4 +37,4 @@ A coordinator that is only seconds old is slower. There the first burst of sampl
 No honest cell reached the ration for samples in `outage`, `power-back`, `all-at-once`, `fire-mode`, `daylight`, or `campus-peak` at 16 and 50 times its load (simulated, one seed).
 
 Two gateways were also too few to halt a building. A thief has its cell's secret, so within radio range it can feed forged devices to the
-honest backup. The test is now whether one gateway has the secrets of all the witnesses. That was found by reading, and is tested only in `WitnessesTest`.
+honest backup. The test is now whether one gateway has the secrets of all the witnesses. That was found by reading, and is tested only in `DevicesAheadTest`.

@@ -24,4 +24,4 @@ placement's first member. Reordering the placements would work only once an upgr
 Neither was built. Each old node gives up its buildings at its own restart, and an upgraded node does not hand them back.
 
 **What stays.** The gates on `factVersion`, `GainedOwners` and the disks' marks, since old data must still open. Today's code cannot write a cluster without an identity,
-so `LineageTest` now starts from disks that 0.3.0 wrote at version 2.
+so `CatalogEpochsTest` now starts from disks that 0.3.0 wrote at version 2.

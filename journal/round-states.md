@@ -16,4 +16,4 @@ The invariants were on in the second run.
 leader only, which can step down. One that threw while a fact was being applied would stop every replica at the same entry. Their cost was not measured: all but three are a few
 comparisons, and those three pass once over a branch's claims or a device's undecided parts.
 
-`Round`, `HomeTransaction`, `Devices` and `Hosting` were then split by job. Seeds 301 to 400 had equal records before and after.
+`Round`, `HomeTransaction`, `Devices` and `HostedGroups` were then split by job. Seeds 301 to 400 had equal records before and after.

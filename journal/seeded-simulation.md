@@ -312,11 +312,11 @@ The generator is the package `org.rouse.simulation.soak`.
 
 | to try | add to |
 |---|---|
-| a kind of line | a list in `Phrases` |
-| a kind of rule | `Rulebook.FAMILIES` |
+| a kind of line | a list in `LineGenerator` |
+| a kind of rule | `RuleGenerator.FAMILIES` |
 | a rough scenario | `RoughWorkload`, with its largest size in `RoughTrial` |
-| a column of the site | `Premises` |
-| a fault | `FaultPlan` if a scenario can name it, else `Mischief` or `Upkeep` |
+| a column of the site | `RandomSite` |
+| a fault | `FaultPlan` if a scenario can name it, else `ExtraFaults` or `OperatorActions` |
 
 Any change to it gives old seeds new meanings. So a seed that found a bug is kept as a small scenario, as in `WaitingTest`
 and `NoWakeReceiverTest`, and not as a number.

@@ -24,7 +24,7 @@ import org.rouse.launch.node.TypedScenario;
 import org.rouse.network.Credentials;
 import org.rouse.network.Network;
 import org.rouse.network.NodeCredentials;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
@@ -105,7 +105,7 @@ class Write {
             NodeCredentials own = NodeCredentials.load(CREDENTIALS.resolve(node));
             var loop = THREADS.loop(node);
             CoordinatorNode started = CoordinatorNode.start(
-                    new NodeSettings(NODES, 3, own.firstTokenHash(), new Sizes(256 << 10, 1_500, 200_000, 16 << 10)),
+                    new NodeSettings(NODES, 3, own.firstTokenHash(), new LogSizes(256 << 10, 1_500, 200_000, 16 << 10)),
                     new NodeResources(
                             List.of(loop),
                             THREADS.pool(node + "-background", 1),

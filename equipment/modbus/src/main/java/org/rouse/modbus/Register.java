@@ -13,7 +13,7 @@ import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.messages.proto.RegisterSpec.Format;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.ValueData;
-import org.rouse.proxy.Gauge;
+import org.rouse.proxy.ReadbackCheck;
 import org.rouse.tuples.Value;
 
 /** Where one point is in the equipment, and how its value is written there. */
@@ -83,7 +83,7 @@ record Register(
 
     /** The nearest value in the point's range. */
     Value clamp(Value value) {
-        return Gauge.within(value, min, max);
+        return ReadbackCheck.within(value, min, max);
     }
 
     /** The nearest that the register can hold within the point's range. The site has checked that the range fits. */

@@ -3,11 +3,11 @@ package org.rouse.modbus;
 import java.math.BigDecimal;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.RegisterSpec.Format;
-import org.rouse.proxy.Gauge;
+import org.rouse.proxy.ReadbackCheck;
 import org.rouse.tuples.Value;
 
 /** Compares the readings of a register with its commands. */
-record RegisterGauge(Register register) implements Gauge {
+record RegisterGauge(Register register) implements ReadbackCheck {
     @Override
     public Value clamp(Value value) {
         return register.clamp(value);
@@ -38,6 +38,6 @@ record RegisterGauge(Register register) implements Gauge {
                 ? BigDecimal.ONE.movePointLeft(Math.max(0, commanded.number().scale()))
                 : scale;
         return (moved || isFloat || scale.compareTo(BigDecimal.ONE) < 0)
-                && Gauge.isRounding(read.number(), commanded.number(), lastPlace);
+                && ReadbackCheck.isRounding(read.number(), commanded.number(), lastPlace);
     }
 }

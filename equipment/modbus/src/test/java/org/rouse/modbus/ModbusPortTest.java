@@ -177,7 +177,7 @@ class ModbusPortTest {
                         .describe(spec.build())
                         .points()
                         .get(0)
-                        .gauge()
+                        .readbackCheck()
                         .mayBeRounded(Value.of(reading), Value.of(command), moved))
                 .isEqualTo(is);
     }

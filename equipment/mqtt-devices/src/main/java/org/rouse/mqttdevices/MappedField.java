@@ -13,13 +13,13 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.MqttFieldSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.proxy.Equipment;
-import org.rouse.proxy.Gauge;
+import org.rouse.proxy.ReadbackCheck;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Value;
 
 /** One point as a field of its device's reports and commands. */
-record MappedField(DevicePoint rating, MqttFieldSpec spec, List<String> steps) implements Gauge {
+record MappedField(DevicePoint rating, MqttFieldSpec spec, List<String> steps) implements ReadbackCheck {
     /** Many LoRaWAN decoders give their numbers as strings. */
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,20}(\\.[0-9]{1,18})?");
 
@@ -58,7 +58,7 @@ record MappedField(DevicePoint rating, MqttFieldSpec spec, List<String> steps) i
 
     @Override
     public Value clamp(Value value) {
-        return Gauge.within(value, rating.min(), rating.max());
+        return ReadbackCheck.within(value, rating.min(), rating.max());
     }
 
     @Override

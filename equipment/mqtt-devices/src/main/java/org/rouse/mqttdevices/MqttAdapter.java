@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.MqttFieldSpec;
 import org.rouse.messages.proto.MqttSpec;
@@ -43,7 +43,7 @@ public final class MqttAdapter implements Adapter {
                         field.rating(), place(mqtt, field), Equipment.Reading.REPORTED, Equipment.Signal.NONE, field))
                 .toList();
         return Equipment.of(
-                device, points, mqtt, (int) digest(Wiring.mapping(mqtt).toByteArray()));
+                device, points, mqtt, (int) digest(WiredSpecs.mapping(mqtt).toByteArray()));
     }
 
     @Override

@@ -102,7 +102,7 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
 
     /** Where Rouse's commands are kept apart, whatever is there before its first is somebody else's. */
     Actuator vacantIfUnknown(Point point) {
-        return point.gauge()
+        return point.readbackCheck()
                 .vacancy()
                 .filter(vacant -> stood == null)
                 .map(vacant -> new Actuator(wanted, new Stood(Command.of(vacant), vacant), inDoubt, state))
@@ -249,12 +249,12 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     }
 
     private boolean showsCommand(Point point, Command command, Seen seen, boolean moved) {
-        Gauge gauge = point.gauge();
-        if (gauge.shows(seen.value, command.value)) {
+        ReadbackCheck readbackCheck = point.readbackCheck();
+        if (readbackCheck.shows(seen.value, command.value)) {
             return true;
         }
         if (stood != null && stood.command.value.equals(command.value) && stood.shown.equals(seen.value)) {
-            return !isNotKept() && gauge.mayBeRounded(seen.value, command.value, true);
+            return !isNotKept() && readbackCheck.mayBeRounded(seen.value, command.value, true);
         }
         // A reading that has not moved, or feedback that is on its way, may yet become exact.
         boolean isFinal = (moved && point.reading() == Reading.DIRECT)
@@ -262,17 +262,18 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         return isFinal
                 && !(state instanceof Changed)
                 && inDoubt.contains(command.value)
-                && gauge.mayBeRounded(seen.value, command.value, moved);
+                && readbackCheck.mayBeRounded(seen.value, command.value, moved);
     }
 
     private boolean showsWhatStood(Point point, Value value) {
-        return stood != null && (value.equals(stood.shown) || point.gauge().shows(value, stood.command.value));
+        return stood != null
+                && (value.equals(stood.shown) || point.readbackCheck().shows(value, stood.command.value));
     }
 
     private Optional<Value> landed(Point point, Value value) {
         return inDoubt.stream()
-                .filter(written -> point.gauge().shows(value, written)
-                        || (!(state instanceof Changed) && point.gauge().mayBeRounded(value, written, true)))
+                .filter(written -> point.readbackCheck().shows(value, written)
+                        || (!(state instanceof Changed) && point.readbackCheck().mayBeRounded(value, written, true)))
                 .reduce((earlier, later) -> later);
     }
 

@@ -18,7 +18,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Change.Holding;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Stored;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.Commit;
@@ -183,7 +183,7 @@ final class Commits {
                         point,
                         output -> output.doubting(equipment
                                 .point(point)
-                                .gauge()
+                                .readbackCheck()
                                 .target(hold.op().value(), hold.op().level())));
             }
         }
@@ -268,7 +268,7 @@ final class Commits {
         }
         if (unwritten.stream()
                 .noneMatch(each -> each.ops.isEmpty() || each.ops.stream().anyMatch(op -> op.point() == point))) {
-            Stored under = memory.output(point);
+            StoredTuple under = memory.output(point);
             boolean isALine = under != null && isOpen(partOf(under.id()));
             outputs.uncover(point, command(point, under, !isALine));
             driver.lookAgain();
@@ -386,7 +386,7 @@ final class Commits {
         List<Outputs.Line> lines = new ArrayList<>();
         for (int index = 0; index < ops.size(); index++) {
             int point = ops.get(index).point();
-            Stored top = memory.output(point);
+            StoredTuple top = memory.output(point);
             if (Objects.equals(lastAt.get(point), index)) {
                 Command command = command(point, top, false);
                 if (!isWantedAlready(point, command)) {
@@ -396,7 +396,7 @@ final class Commits {
                     lines.add(new Outputs.Line(point, outputs.at(point).wanted()));
                 }
             } else if (ops.get(index) instanceof Op.Put put && memory.holds().highest(point) == null) {
-                Stored passing = new Stored(DeviceTupleIds.put(number, index), put.value(), 0);
+                StoredTuple passing = new StoredTuple(DeviceTupleIds.put(number, index), put.value(), 0);
                 lines.add(new Outputs.Line(point, command(point, passing, false)));
             }
         }
@@ -423,10 +423,11 @@ final class Commits {
     }
 
     /** A tuple may be from before the point's range was narrowed, which the equipment would refuse for ever. It gets the nearest value. */
-    private @Nullable Command command(int point, @Nullable Stored tuple, boolean endsHold) {
-        Gauge gauge = equipment.point(point).gauge();
+    private @Nullable Command command(int point, @Nullable StoredTuple tuple, boolean endsHold) {
+        ReadbackCheck readbackCheck = equipment.point(point).readbackCheck();
         if (tuple == null) {
-            return gauge.vacancy()
+            return readbackCheck
+                    .vacancy()
                     .map(vacant -> new Command(0, vacant, endsHold))
                     .orElse(null);
         }
@@ -435,7 +436,7 @@ final class Commits {
                 .mapToInt(hold -> hold.op().level())
                 .findFirst()
                 .orElse(0);
-        return new Command(tuple.id(), gauge.target(tuple.value(), level), endsHold);
+        return new Command(tuple.id(), readbackCheck.target(tuple.value(), level), endsHold);
     }
 
     private static long partOf(long tuple) {

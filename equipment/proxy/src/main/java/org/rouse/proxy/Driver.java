@@ -55,7 +55,7 @@ final class Driver {
     private final Map<Integer, Value> readings = new HashMap<>();
     private final Map<Integer, Value> untold = new TreeMap<>();
 
-    private Attention attention = new Attention(Set.of(), false, Long.MAX_VALUE);
+    private Attention requestedListening = new Attention(Set.of(), false, Long.MAX_VALUE);
     private Reach reach = Reach.UNREAD;
     private int failures;
     private @Nullable Batch unanswered;
@@ -105,7 +105,7 @@ final class Driver {
 
     /** At the end of each of the device's turns, since anything may have changed. */
     void attend(Attention now) {
-        attention = now;
+        requestedListening = now;
         if (requestsBegun == requestsEnded) {
             stepAfter(0);
         } else if (now.forSafety || !now.points.isEmpty() || !outputs.lines().isEmpty()) {
@@ -217,7 +217,11 @@ final class Driver {
                     ? unanswered
                     : plan.first(each -> each.answeredIn <= silentUpTo)
                             .orElseGet(() -> plan.vouchingFor(List.of()).get(0));
-            read(batch, attention.forSafety || !outputs.lines().isEmpty() || isSought() ? urgency() : Urgency.POLL);
+            read(
+                    batch,
+                    requestedListening.forSafety || !outputs.lines().isEmpty() || isSought()
+                            ? urgency()
+                            : Urgency.POLL);
         }
     }
 
@@ -298,8 +302,8 @@ final class Driver {
     /** Of the batches that are not idle. */
     private Map<Batch, Long> periodsUs() {
         Map<Batch, Long> periodsUs = new HashMap<>();
-        if (!attention.points.isEmpty()) {
-            plan.vouchingFor(attention.points)
+        if (!requestedListening.points.isEmpty()) {
+            plan.vouchingFor(requestedListening.points)
                     .forEach(batch -> periodsUs.put(batch, Math.min(WATCHFUL_PERIOD_US, idlePeriodUs(batch))));
         }
         outputs.unsettled().forEach((point, output) -> {
@@ -315,7 +319,7 @@ final class Driver {
     }
 
     private Urgency urgency() {
-        return attention.forSafety ? Urgency.SAFETY : Urgency.TRANSACTION;
+        return requestedListening.forSafety ? Urgency.SAFETY : Urgency.TRANSACTION;
     }
 
     private void read(Batch batch, Urgency urgency) {
@@ -364,7 +368,8 @@ final class Driver {
         lastWrite = begin();
         boolean wasInDoubt = outputs.at(point).inDoubt().contains(command.value());
         outputs.change(point, output -> output.doubting(command.value()));
-        long untilUs = Math.min(askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : attention.nextLapseUs);
+        long untilUs = Math.min(
+                askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : requestedListening.nextLapseUs);
         port.spare(point, outputs.foreignRanks(point));
         port.write(point, command.value(), urgency(), untilUs, reply -> {
             plan.requestEnded(loop.nowUs() - askedUs, false);

@@ -31,13 +31,13 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
     private static final DeviceKeys UNUSED_KEYS = new CellSecret(new byte[16]).keysOf(0);
 
     /** One point. Its {@code place} changes when what is known of it would be about another, and is never zero. */
-    public record Point(DevicePoint rating, long place, Reading reading, Signal signal, Gauge gauge) {
+    public record Point(DevicePoint rating, long place, Reading reading, Signal signal, ReadbackCheck readbackCheck) {
         boolean isActuator() {
             return rating.role() == DevicePoint.Role.ACTUATOR;
         }
 
         boolean isVacant(Value state) {
-            return gauge.vacancy().filter(state::equals).isPresent();
+            return readbackCheck.vacancy().filter(state::equals).isPresent();
         }
 
         boolean isReadable() {
@@ -114,14 +114,14 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
     /** That of the part's weakest command. A part that only reads counts as one of the highest level. */
     int rankOf(List<Op> ops) {
         return ops.stream().filter(Op::writes).mapToInt(this::rankOf).max().orElseGet(() -> points.stream()
-                .mapToInt(point -> point.gauge().rankOfLevel(Op.HIGHEST_LEVEL))
+                .mapToInt(point -> point.readbackCheck().rankOfLevel(Op.HIGHEST_LEVEL))
                 .min()
-                .orElse(Gauge.UNRANKED));
+                .orElse(ReadbackCheck.UNRANKED));
     }
 
     int rankOf(Op op) {
         int level = op instanceof Op.Hold hold ? hold.level() : op instanceof Op.Release release ? release.level() : 0;
-        return point(op.point()).gauge().rankOfLevel(level);
+        return point(op.point()).readbackCheck().rankOfLevel(level);
     }
 
     String nameOf(int index) {

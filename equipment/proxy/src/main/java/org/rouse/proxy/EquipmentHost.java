@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.rouse.gateway.shards.Session;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
@@ -58,7 +58,7 @@ public final class EquipmentHost implements Session.Wired {
     @Override
     public Roster opened(Session session, Roster roster) {
         Map<Boolean, List<Member>> byWired = roster.getMembersList().stream()
-                .collect(Collectors.partitioningBy(member -> Wiring.isWired(member.getSpec())));
+                .collect(Collectors.partitioningBy(member -> WiredSpecs.isWired(member.getSpec())));
         List<Member> wired = byWired.getOrDefault(true, List.of());
         Set<Integer> listed =
                 wired.stream().map(member -> member.getSpec().getAddress()).collect(Collectors.toSet());

@@ -44,7 +44,7 @@ public final class OutputRecords {
             record.setValue(Protos.data(stood.command().value()))
                     .setTuple(stood.command().tuple())
                     .setConfirmed(true);
-            if (!point.gauge().shows(stood.shown(), stood.command().value())) {
+            if (!point.readbackCheck().shows(stood.shown(), stood.command().value())) {
                 record.setShown(Protos.data(stood.shown()));
             }
         }

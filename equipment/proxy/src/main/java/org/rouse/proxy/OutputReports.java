@@ -58,7 +58,7 @@ final class OutputReports {
                                         .mapToInt(OutputReport::rank),
                                 foreign.keySet().stream().mapToInt(this::foreignRank))
                         .min()
-                        .orElse(Gauge.ABOVE_ALL)
+                        .orElse(ReadbackCheck.ABOVE_ALL)
                 > rank;
     }
 
@@ -85,6 +85,8 @@ final class OutputReports {
 
     private int foreignRank(int point) {
         Value value = foreign.get(point);
-        return value == null ? Gauge.UNRANKED : equipment.point(point).gauge().rank(value);
+        return value == null
+                ? ReadbackCheck.UNRANKED
+                : equipment.point(point).readbackCheck().rank(value);
     }
 }

@@ -143,7 +143,7 @@ final class Outputs {
     }
 
     Set<Integer> foreignRanks(int point) {
-        return ownersAt(point).foreignRanks(equipment.point(point).gauge());
+        return ownersAt(point).foreignRanks(equipment.point(point).readbackCheck());
     }
 
     /** After a start or a join. A tuple's id grows with its part and its line, which gives the order. */
@@ -267,7 +267,7 @@ final class Outputs {
         new TreeMap<>(read.reports()).forEach((point, report) -> {
             sawSlots(point, report);
             readings.computeIfPresent(point, (same, reading) -> ownersAt(point)
-                    .ownReading(reading, at(point), equipment.point(point).gauge()));
+                    .ownReading(reading, at(point), equipment.point(point).readbackCheck()));
         });
         for (int point : signals.points()) {
             Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
@@ -403,7 +403,7 @@ final class Outputs {
         owners.put(
                 point,
                 ownersAt(point)
-                        .saw(report.slots(), at(point), equipment.point(point).gauge()));
+                        .saw(report.slots(), at(point), equipment.point(point).readbackCheck()));
         if (reports.take(point, report, ownersAt(point).foreign())) {
             known = null;
         }
@@ -421,7 +421,7 @@ final class Outputs {
     }
 
     private List<Value> covered(int point) {
-        return ownersAt(point).covered(at(point), equipment.point(point).gauge());
+        return ownersAt(point).covered(at(point), equipment.point(point).readbackCheck());
     }
 
     /** Whether the command, or the one that it ends, outranks the other writers. */
@@ -439,7 +439,7 @@ final class Outputs {
                         .filter(other -> wantedPart(other) == wantedPart(point))
                         .mapToInt(other -> rank(other, at(other).wanted()))
                         .max()
-                        .orElse(Gauge.UNRANKED);
+                        .orElse(ReadbackCheck.UNRANKED);
     }
 
     private long wantedPart(int point) {
@@ -448,7 +448,9 @@ final class Outputs {
     }
 
     private int rank(int point, @Nullable Command command) {
-        return command == null ? Gauge.UNRANKED : equipment.point(point).gauge().rank(command.value());
+        return command == null
+                ? ReadbackCheck.UNRANKED
+                : equipment.point(point).readbackCheck().rank(command.value());
     }
 
     private void sawSignal(int point, Value value, long request) {

@@ -62,12 +62,12 @@ public interface Port {
      * Where an output stands, and whether it follows Rouse.
      *
      * @param why goes after the point's name
-     * @param rank of what hinders it, as in {@link Gauge#rank}
+     * @param rank of what hinders it, as in {@link ReadbackCheck#rank}
      * @param slots what is in Rouse's own slots, whoever wrote it, the highest first
      */
     record OutputReport(Value stands, Control control, String why, int rank, List<Value> slots) {
         public OutputReport(Value stands, Control control, String why) {
-            this(stands, control, why, Gauge.ABOVE_ALL, List.of());
+            this(stands, control, why, ReadbackCheck.ABOVE_ALL, List.of());
         }
     }
 

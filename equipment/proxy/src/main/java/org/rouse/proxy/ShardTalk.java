@@ -12,7 +12,7 @@ import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.Sampler;
-import org.rouse.gateway.cell.Translation;
+import org.rouse.gateway.cell.MessageTranslator;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Prepare;
@@ -177,7 +177,7 @@ final class ShardTalk {
     private void addSamples(List<GatewayItem.Builder> items) {
         boolean mustGo = !toVote.isEmpty() || !declined.isEmpty() || !toAcknowledge.isEmpty();
         while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
-            for (Sample sample : Translation.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
+            for (Sample sample : MessageTranslator.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
                 if (!share.take(mustGo)) {
                     return;
                 }

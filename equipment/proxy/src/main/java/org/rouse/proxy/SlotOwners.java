@@ -17,10 +17,10 @@ record SlotOwners(List<Value> own, List<Value> foreign) {
     static final SlotOwners NONE = new SlotOwners(List.of(), List.of());
 
     /** After a reading of the slots, the highest first, that {@code output} has yet to be told of. */
-    SlotOwners saw(List<Value> slots, Actuator output, Gauge gauge) {
+    SlotOwners saw(List<Value> slots, Actuator output, ReadbackCheck readbackCheck) {
         List<Value> nextOwn = new ArrayList<>();
         List<Value> nextForeign = new ArrayList<>();
-        slots.forEach(slot -> (isOwn(slot, output, gauge) ? nextOwn : nextForeign).add(slot));
+        slots.forEach(slot -> (isOwn(slot, output, readbackCheck) ? nextOwn : nextForeign).add(slot));
         return new SlotOwners(nextOwn, nextForeign);
     }
 
@@ -29,16 +29,16 @@ record SlotOwners(List<Value> own, List<Value> foreign) {
         return new SlotOwners(Stream.concat(own.stream(), foreign.stream()).toList(), List.of());
     }
 
-    Set<Integer> foreignRanks(Gauge gauge) {
-        return foreign.stream().map(gauge::rank).collect(Collectors.toSet());
+    Set<Integer> foreignRanks(ReadbackCheck readbackCheck) {
+        return foreign.stream().map(readbackCheck::rank).collect(Collectors.toSet());
     }
 
     /** Rouse's values but for the one that stands. After a restart nothing else would account for them. */
-    List<Value> covered(Actuator output, Gauge gauge) {
+    List<Value> covered(Actuator output, ReadbackCheck readbackCheck) {
         Stood stood = output.stood();
         return own.stream()
-                .filter(slot ->
-                        stood == null || !gauge.shows(slot, stood.command().value()))
+                .filter(slot -> stood == null
+                        || !readbackCheck.shows(slot, stood.command().value()))
                 .toList();
     }
 
@@ -46,37 +46,38 @@ record SlotOwners(List<Value> own, List<Value> foreign) {
      * The reading with the foreign values left out. A command whose slot is taken counts as being there, like one under a higher slot: its
      * output is outranked, so its part is not applied.
      */
-    Value ownReading(Value reading, Actuator output, Gauge gauge) {
-        Set<Integer> taken = foreignRanks(gauge);
-        if (!taken.contains(gauge.rank(reading))) {
+    Value ownReading(Value reading, Actuator output, ReadbackCheck readbackCheck) {
+        Set<Integer> taken = foreignRanks(readbackCheck);
+        if (!taken.contains(readbackCheck.rank(reading))) {
             return reading;
         }
-        Value highest = own.isEmpty() ? gauge.vacancy().orElseThrow() : own.get(0);
+        Value highest = own.isEmpty() ? readbackCheck.vacancy().orElseThrow() : own.get(0);
         Stood stood = output.state() instanceof Actuator.Taken ? null : output.stood();
         return Stream.concat(
                         Stream.ofNullable(stood).map(Stood::shown),
                         Stream.ofNullable(output.wanted()).map(Command::value))
-                .filter(value -> taken.contains(gauge.rank(value)) && gauge.rank(value) < gauge.rank(highest))
+                .filter(value -> taken.contains(readbackCheck.rank(value))
+                        && readbackCheck.rank(value) < readbackCheck.rank(highest))
                 .findFirst()
                 .orElse(highest);
     }
 
-    private boolean isOwn(Value slot, Actuator output, Gauge gauge) {
+    private boolean isOwn(Value slot, Actuator output, ReadbackCheck readbackCheck) {
         Command wanted = output.wanted();
         Stood stood = output.stood();
         if (own.contains(slot)
-                || (wanted != null && gauge.shows(slot, wanted.value()))
+                || (wanted != null && readbackCheck.shows(slot, wanted.value()))
                 || (stood != null
                         && (slot.equals(stood.shown())
-                                || gauge.shows(slot, stood.command().value())))) {
+                                || readbackCheck.shows(slot, stood.command().value())))) {
             return true;
         }
         // Whatever a slot shows just after its write is what the equipment made of that write.
         return !foreign.contains(slot)
                 && output.inDoubt().stream()
-                        .anyMatch(written -> gauge.shows(slot, written)
-                                || gauge.mayBeRounded(slot, written, true)
+                        .anyMatch(written -> readbackCheck.shows(slot, written)
+                                || readbackCheck.mayBeRounded(slot, written, true)
                                 || (output.state() instanceof Actuator.Taken
-                                        && gauge.rank(slot) == gauge.rank(written)));
+                                        && readbackCheck.rank(slot) == readbackCheck.rank(written)));
     }
 }

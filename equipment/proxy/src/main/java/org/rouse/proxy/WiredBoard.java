@@ -2,7 +2,7 @@ package org.rouse.proxy;
 
 import java.util.Optional;
 import org.rouse.device.BoardCondition;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.DeviceLog;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
@@ -10,7 +10,7 @@ import org.rouse.platform.Loop;
 import org.rouse.tuples.Value;
 
 /** What the commit logic takes for its hardware: a file for flash, and registers for sensors and outputs. */
-final class WiredBoard implements Chassis {
+final class WiredBoard implements BoardServices {
     private final Equipment equipment;
     private final Loop loop;
     private final Driver driver;

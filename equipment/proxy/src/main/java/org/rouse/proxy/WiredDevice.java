@@ -22,7 +22,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
-import org.rouse.gateway.cell.Translation;
+import org.rouse.gateway.cell.MessageTranslator;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
@@ -251,7 +251,7 @@ final class WiredDevice {
     }
 
     private void join(int address, Welcome welcome, long floor) {
-        journal.write(new Change.Joined(address, welcome.getIncarnation(), floor, Translation.tuples(welcome)));
+        journal.write(new Change.Joined(address, welcome.getIncarnation(), floor, MessageTranslator.tuples(welcome)));
         commits.joined();
         talk.startOver();
         sampler.start();
@@ -298,7 +298,7 @@ final class WiredDevice {
     /** False if it is to be judged again. */
     private boolean judge(Asked part) {
         Prepare prepare = part.prepare;
-        List<Op> ops = Translation.ops(prepare.getOpsList());
+        List<Op> ops = MessageTranslator.ops(prepare.getOpsList());
         Answer answer = answerOfTheEquipment(prepare, ops);
         Verdict verdict = answer != Answer.OK
                 ? new Verdict.Declined(answer)

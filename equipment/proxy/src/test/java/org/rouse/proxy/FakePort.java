@@ -17,7 +17,7 @@ final class FakePort implements Port {
     private boolean closed;
 
     /** Whole numbers up to a most. Two of 50 or more that differ by one count as rounding. */
-    record WholeNumbers(int max) implements Gauge {
+    record WholeNumbers(int max) implements ReadbackCheck {
         @Override
         public Value clamp(Value value) {
             return Value.of(Math.min(max, number(value)));

@@ -52,7 +52,7 @@ final class Connection extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         heardNs = System.nanoTime();
         RemoteNode from = peer;
-        if (from == null || Doorlist.isShownOut(context.channel())) {
+        if (from == null || AcceptedCertificates.isShownOut(context.channel())) {
             in.skipBytes(in.readableBytes());
         } else {
             StreamFrames.read(in, largestBytes, (mailbox, message) -> from.received(serial, mailbox, message));
@@ -76,7 +76,7 @@ final class Connection extends ByteToMessageDecoder {
                 (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
         Identity identity = Identity.of(certificate);
 
-        transport.doorlist().admit(identity.name(), certificate, context.channel());
+        transport.acceptedCertificates().admit(identity.name(), certificate, context.channel());
         largestBytes = identity.kind().largestMessageBytes;
         heardNs = System.nanoTime();
         keepAlive(context);

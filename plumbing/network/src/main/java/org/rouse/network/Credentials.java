@@ -48,14 +48,14 @@ public final class Credentials {
     private final Path folder;
     private final Authority authority;
     private final byte[] radioSecret;
-    private final Generations certificates;
-    private final Generations secrets;
+    private final RenewalCounts certificates;
+    private final RenewalCounts secrets;
 
     private Credentials(Path folder) throws IOException {
         this.folder = folder;
         Path own = folder.resolve(AUTHORITY);
-        certificates = new Generations(own.resolve("renewed-certificates"));
-        secrets = new Generations(own.resolve("renewed-cells"));
+        certificates = new RenewalCounts(own.resolve("renewed-certificates"));
+        secrets = new RenewalCounts(own.resolve("renewed-cells"));
         authority = new Authority(
                 SecretFiles.readKey(own.resolve(AUTHORITY_KEY)),
                 SecretFiles.readCertificate(authorityCertificate(own)));

@@ -39,7 +39,7 @@ public final class Reactor implements AutoCloseable {
     private static final long LONGEST_DEAF_US = 300;
 
     final Sockets sockets;
-    final Pacer pacer;
+    final WakeupLimiter wakeupLimiter;
     final ProcessorTime processorTime = new ProcessorTime();
 
     private final String name;
@@ -67,7 +67,7 @@ public final class Reactor implements AutoCloseable {
         this.mostLoopsAtOnce = mostLoopsAtOnce;
         this.cores = cores;
         this.onFailure = onFailure;
-        pacer = new Pacer(nap.toNanos() / 1_000);
+        wakeupLimiter = new WakeupLimiter(nap.toNanos() / 1_000);
         sockets = new Sockets(this);
     }
 
@@ -154,7 +154,7 @@ public final class Reactor implements AutoCloseable {
     }
 
     long patienceUs(long nowUs) {
-        return pacer.isHurried(nowUs) ? HURRIED_PATIENCE_US : PATIENCE_US;
+        return wakeupLimiter.isHurried(nowUs) ? HURRIED_PATIENCE_US : PATIENCE_US;
     }
 
     /** For a loop whose turn has been long: whether it may go on, as nothing waits or another thread will see to that. */
@@ -273,9 +273,9 @@ public final class Reactor implements AutoCloseable {
 
     private void listen(Worker worker, long nowUs) {
         long waitUs = Math.max(1, Math.min(nextDueUs() - nowUs, LONGEST_WAIT_US));
-        napping = pacer.naps(nowUs);
+        napping = wakeupLimiter.naps(nowUs);
         if (napping) {
-            waitUs = pacer.napUs(nowUs);
+            waitUs = wakeupLimiter.napUs(nowUs);
         } else if (Sockets.KIND == SocketKind.JAVA && waitUs < 1_000) {
             napping = true;
             waitUs = Math.min(waitUs, LONGEST_DEAF_US);
@@ -344,7 +344,7 @@ public final class Reactor implements AutoCloseable {
     }
 
     private synchronized boolean isMostlyIdle() {
-        return awake() == 0 && !pacer.wasBusyLately(nowUs());
+        return awake() == 0 && !wakeupLimiter.wasBusyLately(nowUs());
     }
 
     private synchronized boolean callForWhatWaits() {

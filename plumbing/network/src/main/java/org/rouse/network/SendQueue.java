@@ -103,7 +103,7 @@ final class SendQueue {
         }
 
         long costBytes() {
-            return (long) message.length + mailbox.length + Inlet.OVERHEAD_BYTES;
+            return (long) message.length + mailbox.length + BoundedInbox.OVERHEAD_BYTES;
         }
     }
 }

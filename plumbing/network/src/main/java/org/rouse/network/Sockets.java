@@ -83,7 +83,7 @@ final class Sockets extends AbstractScheduledEventExecutor implements IoEventLoo
         holder = Thread.currentThread();
         runTasks();
         patience.deadlineNs = ticker().nanoTime() + withinUs * 1_000;
-        reactor.pacer.heard(handler.run(patience), Reactor.nowUs());
+        reactor.wakeupLimiter.heard(handler.run(patience), Reactor.nowUs());
         runTasks();
         // The only thread of a reactor may use its channels from a loop's tasks too.
         holder = reactor.isShared() ? null : Thread.currentThread();

@@ -98,7 +98,7 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
 
     @Override
     public void hurry() {
-        reactor.pacer.hurry(nowUs());
+        reactor.wakeupLimiter.hurry(nowUs());
         reactor.releaseGathered();
     }
 
@@ -108,7 +108,7 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
      */
     public void inCompany(Runnable task) {
         reactor.gather(task);
-        if (reactor.pacer.gathers(nowUs())) {
+        if (reactor.wakeupLimiter.gathers(nowUs())) {
             punctually(COMPANY_US, reactor::releaseGathered);
         } else {
             reactor.releaseGathered();
@@ -140,7 +140,7 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     public Timer punctually(long delayUs, Runnable task) {
         Timer timer = after(delayUs, task);
         long nowUs = nowUs();
-        reactor.pacer.wakeBy(nowUs + delayUs, nowUs);
+        reactor.wakeupLimiter.wakeBy(nowUs + delayUs, nowUs);
         return timer;
     }
 

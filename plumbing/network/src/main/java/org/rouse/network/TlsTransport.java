@@ -50,7 +50,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final Network network;
     private final NodeCredentials credentials;
     private final Tls dialling;
-    private final Doorlist doorlist;
+    private final AcceptedCertificates acceptedCertificates;
     private final Map<String, RemoteNode> peers = new ConcurrentHashMap<>();
     private final Map<String, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -66,7 +66,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
         this.network = network;
         this.credentials = credentials;
         dialling = Tls.dialling(credentials);
-        doorlist = new Doorlist(credentials.identity().name(), credentials.certificate());
+        acceptedCertificates = new AcceptedCertificates(credentials.identity().name(), credentials.certificate());
     }
 
     @Override
@@ -95,7 +95,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
         mailboxes.put(
                 mailbox,
                 new Mailbox(
-                        receiver, new Inlet(loop, COORDINATOR_QUEUE_BYTES), new Inlet(loop, 4 * GATEWAY_QUEUE_BYTES)));
+                        receiver,
+                        new BoundedInbox(loop, COORDINATOR_QUEUE_BYTES),
+                        new BoundedInbox(loop, 4 * GATEWAY_QUEUE_BYTES)));
     }
 
     @Override
@@ -106,17 +108,17 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     @Override
     public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
-        doorlist.admitFrom(leastGenerations, issuedAfterS);
+        acceptedCertificates.admitFrom(leastGenerations, issuedAfterS);
     }
 
     @Override
     public Map<String, Instant> certificateExpiries() {
-        return doorlist.expiries();
+        return acceptedCertificates.expiries();
     }
 
     @Override
     public Map<String, Integer> renewalsSeen() {
-        return doorlist.renewals();
+        return acceptedCertificates.renewals();
     }
 
     /** Replaces the coordinators' addresses. This node's own may be among them. */
@@ -186,8 +188,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
         accepted.add(bound.channel());
     }
 
-    Doorlist doorlist() {
-        return doorlist;
+    AcceptedCertificates acceptedCertificates() {
+        return acceptedCertificates;
     }
 
     Identity.Kind kind() {
@@ -261,10 +263,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
 
     /** Gateways have a queue of their own, so that a flood from one cannot crowd out the coordinators. */
-    private record Mailbox(Receiver receiver, Inlet fromCoordinators, Inlet fromGateways) {
+    private record Mailbox(Receiver receiver, BoundedInbox fromCoordinators, BoundedInbox fromGateways) {
         boolean offer(String from, byte[] message) {
-            Inlet inlet = Identity.isCoordinator(from) ? fromCoordinators : fromGateways;
-            return inlet.offer(message.length, () -> receiver.receive(from, message));
+            BoundedInbox boundedInbox = Identity.isCoordinator(from) ? fromCoordinators : fromGateways;
+            return boundedInbox.offer(message.length, () -> receiver.receive(from, message));
         }
     }
 

@@ -108,37 +108,37 @@ class ReactorTest {
 
     @Test
     void onlyAStreamOfWakesBringsNapsAndAHurryEndsThem() {
-        Pacer pacer = new Pacer(1_000);
+        WakeupLimiter wakeupLimiter = new WakeupLimiter(1_000);
         long nowUs = 0;
         for (; nowUs < 1_000_000; nowUs += 1_100) {
-            assertThat(pacer.naps(nowUs)).isFalse();
+            assertThat(wakeupLimiter.naps(nowUs)).isFalse();
         }
         for (int wake = 0; wake < 100; wake++) {
-            pacer.naps(nowUs++);
+            wakeupLimiter.naps(nowUs++);
         }
-        assertThat(pacer.naps(nowUs)).isTrue();
+        assertThat(wakeupLimiter.naps(nowUs)).isTrue();
 
-        pacer.hurry(nowUs);
+        wakeupLimiter.hurry(nowUs);
 
-        assertThat(pacer.naps(nowUs)).isFalse();
+        assertThat(wakeupLimiter.naps(nowUs)).isFalse();
     }
 
     @Test
     void aStreamOfMessagesIsGatheredEvenByAReactorThatNeverHasTimeToNap() {
-        Pacer pacer = new Pacer(1_000);
+        WakeupLimiter wakeupLimiter = new WakeupLimiter(1_000);
         long nowUs = 0;
         for (; nowUs < 1_000_000; nowUs += 5_000) {
-            pacer.heard(4, nowUs);
-            assertThat(pacer.gathers(nowUs)).isFalse();
+            wakeupLimiter.heard(4, nowUs);
+            assertThat(wakeupLimiter.gathers(nowUs)).isFalse();
         }
         for (; nowUs < 1_100_000; nowUs += 5_000) {
-            pacer.heard(15, nowUs);
+            wakeupLimiter.heard(15, nowUs);
         }
-        assertThat(pacer.gathers(nowUs)).isTrue();
-        assertThat(pacer.gathers(nowUs + 100_000)).isFalse();
+        assertThat(wakeupLimiter.gathers(nowUs)).isTrue();
+        assertThat(wakeupLimiter.gathers(nowUs + 100_000)).isFalse();
 
-        pacer.hurry(nowUs);
-        assertThat(pacer.gathers(nowUs)).isFalse();
+        wakeupLimiter.hurry(nowUs);
+        assertThat(wakeupLimiter.gathers(nowUs)).isFalse();
     }
 
     @Test
@@ -156,12 +156,12 @@ class ReactorTest {
 
     @Test
     void aNapEndsAtTheNextPunctualTimer() {
-        Pacer pacer = new Pacer(1_000);
-        pacer.wakeBy(8_000, 0);
-        pacer.wakeBy(40_000, 100);
+        WakeupLimiter wakeupLimiter = new WakeupLimiter(1_000);
+        wakeupLimiter.wakeBy(8_000, 0);
+        wakeupLimiter.wakeBy(40_000, 100);
 
-        assertThat(pacer.napUs(5_000)).isEqualTo(1_000);
-        assertThat(pacer.napUs(7_700)).isEqualTo(300);
-        assertThat(pacer.napUs(8_100)).isEqualTo(1_000);
+        assertThat(wakeupLimiter.napUs(5_000)).isEqualTo(1_000);
+        assertThat(wakeupLimiter.napUs(7_700)).isEqualTo(300);
+        assertThat(wakeupLimiter.napUs(8_100)).isEqualTo(1_000);
     }
 }

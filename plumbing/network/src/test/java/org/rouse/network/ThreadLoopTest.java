@@ -159,11 +159,11 @@ class ThreadLoopTest {
     @Test
     void aFullInletRefusesUntilItsLoopHasRun() {
         VirtualClock loop = new VirtualClock(0);
-        Inlet inlet = new Inlet(loop, 1_000);
-        assertThat(inlet.offer(1_000, () -> {})).isTrue();
-        assertThat(inlet.offer(0, () -> {})).isFalse();
+        BoundedInbox boundedInbox = new BoundedInbox(loop, 1_000);
+        assertThat(boundedInbox.offer(1_000, () -> {})).isTrue();
+        assertThat(boundedInbox.offer(0, () -> {})).isFalse();
         loop.advance(0);
-        assertThat(inlet.offer(0, () -> {})).isTrue();
+        assertThat(boundedInbox.offer(0, () -> {})).isTrue();
     }
 
     @Test

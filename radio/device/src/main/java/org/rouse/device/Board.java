@@ -9,7 +9,7 @@ import org.rouse.wire.Frame;
  * <p>The board is awake while it listens, wakes, writes flash, or has frames that wait or are being sent. Otherwise it
  * sleeps, except in its scheduled windows, when it listens by itself. Firmware's own code takes no time.
  */
-public interface Board extends Chassis {
+public interface Board extends BoardServices {
     int FLASH_BYTES = 32 * 1024;
     /** What flash that has never been written reads as. */
     byte BLANK = 0;

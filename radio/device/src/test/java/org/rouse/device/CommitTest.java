@@ -17,7 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.rouse.device.memory.Room;
+import org.rouse.device.memory.RamBudget;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
@@ -146,7 +146,7 @@ class CommitTest {
 
     @Test
     void aDeviceWithNoRoomForAnotherFinishedNumberSaysRetryUntilTheFloorRises() {
-        for (int number = 2; number < 2 + Room.NUMBERS; number++) {
+        for (int number = 2; number < 2 + RamBudget.NUMBERS; number++) {
             rig.tell(release(number));
         }
         assertThat(rig.ask(prepare(500, 1, put(DAMPER, 1)))).isEqualTo(Answer.RETRY);

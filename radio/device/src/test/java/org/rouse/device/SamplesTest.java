@@ -14,7 +14,7 @@ import static org.rouse.device.Rig.release;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.device.memory.Backlog;
-import org.rouse.device.memory.Room;
+import org.rouse.device.memory.RamBudget;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Brief;
@@ -227,7 +227,7 @@ class SamplesTest {
         assertThat(rig.last(Sample.class).value()).isEqualTo(Value.of(400));
         assertThat(rig.last(Sample.class).number())
                 .as("of 301")
-                .isLessThan(Room.BACKLOG_BYTES / Backlog.bytesFor(Value.of(1201)) + 4);
+                .isLessThan(RamBudget.BACKLOG_BYTES / Backlog.bytesFor(Value.of(1201)) + 4);
         assertThat(rig.bag()).contains("ppm=400");
     }
 

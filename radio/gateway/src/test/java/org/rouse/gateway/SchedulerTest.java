@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.gateway.ToyShard.Transaction;
-import org.rouse.gateway.scheduler.Knob;
 import org.rouse.gateway.scheduler.Tuning;
+import org.rouse.gateway.scheduler.TuningParameter;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.record.DeviceLine;
@@ -130,7 +130,8 @@ class SchedulerTest {
     void slowCallsOverAPoorPathDoNotGoOnWithoutAFrame(int hops) {
         var slowCalls = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0, 0);
         var far = device("a0", Role.ACTUATOR, new Link(hops, 0.2), true);
-        Tuning asInBursts = Tuning.DEFAULT.with(Knob.ASK_IF, CALM, Tuning.DEFAULT.value(Knob.ASK_IF, BURSTY));
+        Tuning asInBursts =
+                Tuning.DEFAULT.with(TuningParameter.ASK_IF, CALM, Tuning.DEFAULT.value(TuningParameter.ASK_IF, BURSTY));
         TestCell cell = new TestCell(Protocol.WAKE_AWARE, asInBursts, 1, slowCalls, List.of(far));
         for (int probes = 0; probes < 10; probes++) {
             cell.shard.probe("a0");

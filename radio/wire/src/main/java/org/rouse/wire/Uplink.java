@@ -128,7 +128,7 @@ public sealed interface Uplink {
     /**
      * Rides on a frame that goes anyway, while the device spends beyond its allowance. Nothing acknowledges it.
      *
-     * @param level of its {@link org.rouse.tuples.BatteryRation}, in thousandths of a day's allowance
+     * @param level of its {@link org.rouse.tuples.BatteryBudget}, in thousandths of a day's allowance
      * @param percent what it has spent lately, against its allowance
      */
     record Spending(int level, int percent) implements Uplink {}

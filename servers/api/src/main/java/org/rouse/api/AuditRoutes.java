@@ -58,12 +58,12 @@ final class AuditRoutes {
                 .setLimit(Math.min(limit, Math.max(LEAST_SHARE, 4 * limit / (buildings.size() + 1))))
                 .setNewestFirst(fields.choice("first", Order.OLDEST) == Order.NEWEST)
                 .build();
-        new Poll(
+        new ScatterGather(
                         coordinator,
                         call,
                         buildings,
                         ShardRequest.newBuilder().setAudit(query),
-                        Poll.USUAL_BYTES + query.getLimit() * USUAL_RECORD_BYTES)
+                        ScatterGather.USUAL_BYTES + query.getLimit() * USUAL_RECORD_BYTES)
                 .then(replies -> {
                     Map<String, AuditPage> pages = new LinkedHashMap<>();
                     replies.forEach((building, reply) -> {

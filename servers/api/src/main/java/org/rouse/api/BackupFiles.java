@@ -22,9 +22,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.TokenGrant;
-import org.rouse.coordinator.mending.BackupReader;
-import org.rouse.coordinator.mending.BackupWriter;
-import org.rouse.coordinator.mending.Backups;
+import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.coordinator.recovery.BackupWriter;
+import org.rouse.coordinator.recovery.Backups;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Mended;
 
@@ -109,7 +109,7 @@ final class BackupFiles {
                     pages.close();
                 });
         call.keepAlive();
-        Mending.answer(call, restored, json -> JsonWriter.strings(json, "lacks", lacks));
+        RecoveryRoutes.answer(call, restored, json -> JsonWriter.strings(json, "lacks", lacks));
     }
 
     private static Instant parseDate(String header) {

@@ -76,7 +76,7 @@ final class BagRoutes {
     }
 
     private void ask(Call call, String building, ShardRequest.Builder request, Consumer<BagContents> then) {
-        new Poll(coordinator, call, List.of(building), request, FIRST_BYTES).then(replies -> {
+        new ScatterGather(coordinator, call, List.of(building), request, FIRST_BYTES).then(replies -> {
             ShardReply reply = Objects.requireNonNull(replies.get(building));
             if (!reply.hasContents()) {
                 throw Rejection.of(reply);

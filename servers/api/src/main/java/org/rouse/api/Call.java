@@ -233,7 +233,7 @@ final class Call {
             response.end(body.slices.isEmpty() ? Buffer.buffer() : body.slices.element());
         } else {
             response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(body.length()));
-            new Outflow(this, room, ResponseRoom.Use.ANSWER).send(body, reserved, response::end);
+            new ResponseWriter(this, room, ResponseRoom.Use.ANSWER).send(body, reserved, response::end);
         }
     }
 

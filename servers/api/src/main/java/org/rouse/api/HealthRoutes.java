@@ -67,8 +67,8 @@ final class HealthRoutes {
                     .filter(building -> building.status() != null)
                     .map(ClusterStatus.Building::name)
                     .toList();
-            new Poll(coordinator, call, led, counts, Inspections.FIRST_BYTES)
-                    .within(Inspections.PATIENCE_MS)
+            new ScatterGather(coordinator, call, led, counts, InspectionRoutes.FIRST_BYTES)
+                    .within(InspectionRoutes.PATIENCE_MS)
                     .then(replies -> {
                         PrometheusPage page = new PrometheusPage();
                         metrics.writeTo(page);

@@ -45,7 +45,12 @@ final class HistoryRoutes {
         Recall.Builder recall = recall(query)
                 .setLimit((int) query.number("limit", 0, Integer.MAX_VALUE))
                 .setBefore(query.number("before", 0, Long.MAX_VALUE));
-        new Poll(coordinator, call, List.of(building), ShardRequest.newBuilder().setRecall(recall), PAGE_BYTES)
+        new ScatterGather(
+                        coordinator,
+                        call,
+                        List.of(building),
+                        ShardRequest.newBuilder().setRecall(recall),
+                        PAGE_BYTES)
                 .then(replies -> {
                     ShardReply reply = Objects.requireNonNull(replies.get(building));
                     if (!reply.hasDecisions()) {
@@ -77,8 +82,9 @@ final class HistoryRoutes {
                 ? Stream.concat(coordinator.buildings().stream(), coordinator.formerBuildings().stream())
                         .toList()
                 : Buildings.chosen(coordinator, only);
-        int firstBytes = Poll.USUAL_BYTES + Math.min(limit, ActionLog.KEPT) * USUAL_ACTION_BYTES;
-        new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setActions(recall), firstBytes)
+        int firstBytes = ScatterGather.USUAL_BYTES + Math.min(limit, ActionLog.KEPT) * USUAL_ACTION_BYTES;
+        new ScatterGather(
+                        coordinator, call, buildings, ShardRequest.newBuilder().setActions(recall), firstBytes)
                 .then(replies -> {
                     Map<String, Actions> found = new LinkedHashMap<>();
                     List<String> missing = new ArrayList<>(lacksCatalog ? List.of(Directories.CATALOG) : List.of());

@@ -2,7 +2,7 @@ package org.rouse.api;
 
 import io.vertx.core.http.HttpServerRequest;
 import org.rouse.api.Rejection.Kind;
-import org.rouse.platform.Stillness;
+import org.rouse.platform.PauseDetector;
 
 /**
  * Keeps a request from being carried out after its client has given it up and gone on, through another node, to later ones. An
@@ -21,8 +21,8 @@ final class LateRequests {
     /** Well under the time for which a key is kept. */
     private static final long LONGEST_FOR_A_TRANSACTION_US = 60_000_000;
 
-    private final Stillness forOrders = new Stillness(LONGEST_FOR_AN_ORDER_US);
-    private final Stillness forTransactions = new Stillness(LONGEST_FOR_A_TRANSACTION_US);
+    private final PauseDetector forOrders = new PauseDetector(LONGEST_FOR_AN_ORDER_US);
+    private final PauseDetector forTransactions = new PauseDetector(LONGEST_FOR_A_TRANSACTION_US);
 
     void look() {
         forOrders.look();
@@ -45,10 +45,11 @@ final class LateRequests {
     }
 
     /** Goes on with a request once it is seen to be awaited. Each of its steps asks again. */
-    private static void admit(Stillness stillness, Call call, Runnable then) {
-        long arrivedUs = stillness.look();
+    private static void admit(PauseDetector pauseDetector, Call call, Runnable then) {
+        long arrivedUs = pauseDetector.look();
         HttpServerRequest request = call.request();
-        call.dependOn(() -> !stillness.spoils(arrivedUs) && !request.response().closed());
+        call.dependOn(
+                () -> !pauseDetector.spoils(arrivedUs) && !request.response().closed());
         request.pause();
         afterLooks(LOOKS_FOR_A_HANG_UP, call, () -> {
             if (call.awaited().getAsBoolean()) {

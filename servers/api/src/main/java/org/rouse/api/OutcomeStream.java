@@ -63,7 +63,7 @@ final class OutcomeStream {
     private final @Nullable String only;
     private final Map<String, Watch> cursors;
     private final ResponseRoom room;
-    private final Outflow outflow;
+    private final ResponseWriter responseWriter;
     /** Buildings to follow from wherever they say that they are. Any other without a place is newer than the reader. */
     private final Set<String> fromNow = new TreeSet<>();
 
@@ -92,7 +92,7 @@ final class OutcomeStream {
         this.only = only;
         this.cursors = cursors;
         this.room = room;
-        outflow = new Outflow(call, room, ResponseRoom.Use.STREAM);
+        responseWriter = new ResponseWriter(call, room, ResponseRoom.Use.STREAM);
         for (String name : List.copyOf(cursors.keySet())) {
             if (name.startsWith(UNPLACED)) {
                 cursors.remove(name);
@@ -185,14 +185,14 @@ final class OutcomeStream {
             return;
         }
         buildings.forEach(building -> ask(building, FEW_BYTES));
-        if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && outflow.isIdle()) {
-            outflow.send(new Body().add(":\n\n"), null, () -> {});
+        if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && responseWriter.isIdle()) {
+            responseWriter.send(new Body().add(":\n\n"), null, () -> {});
         }
     }
 
     private void end(Rejection why) {
         ending = true;
-        outflow.send(event(new Body(), "error", why.content()), null, response::end);
+        responseWriter.send(event(new Body(), "error", why.content()), null, response::end);
     }
 
     private void ask(String building, int mostBytes) {
@@ -236,8 +236,8 @@ final class OutcomeStream {
             underWay.remove(building);
             if (reply.hasNeedsBytes()) {
                 ask(building, reply.getNeedsBytes());
-            } else if (reply.hasUnavailable() && !isOver() && outflow.isIdle()) {
-                outflow.send(
+            } else if (reply.hasUnavailable() && !isOver() && responseWriter.isIdle()) {
+                responseWriter.send(
                         event(new Body(), "unreachable", json -> {
                             json.writeStringField("building", building);
                             json.writeStringField("message", reply.getUnavailable());
@@ -248,7 +248,7 @@ final class OutcomeStream {
             return;
         }
         int nextBytes = (int) Math.max(FEW_BYTES, Math.min(PAGE_BYTES, (long) GROWTH * reply.getSerializedSize()));
-        outflow.send(events(building, reply.getDecisions()), lease, () -> {
+        responseWriter.send(events(building, reply.getDecisions()), lease, () -> {
             underWay.remove(building);
             ask(building, nextBytes);
         });

@@ -34,7 +34,7 @@ final class PointUnits {
             latest = coordinator.source(version).thenApplyAsync(PointUnits::read);
         }
         return latest.exceptionally(failure -> Lookup.UNKNOWN)
-                .completeOnTimeout(Lookup.UNKNOWN, Inspections.PATIENCE_MS, TimeUnit.MILLISECONDS);
+                .completeOnTimeout(Lookup.UNKNOWN, InspectionRoutes.PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 
     private static Lookup read(SiteFiles site) {

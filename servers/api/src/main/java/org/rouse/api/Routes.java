@@ -64,13 +64,13 @@ final class Routes {
     }
 
     Router router(Vertx vertx) {
-        Function<Call, Transactions> transactions = call -> new Transactions(gate.clusterFor(call), metrics);
+        Function<Call, TransactionRoutes> transactions = call -> new TransactionRoutes(gate.clusterFor(call), metrics);
         Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call));
-        Function<Call, Administration> admin = call -> new Administration(gate.clusterFor(call));
-        Function<Call, Explanations> explanations = call -> new Explanations(gate.clusterFor(call));
+        Function<Call, AdminRoutes> admin = call -> new AdminRoutes(gate.clusterFor(call));
+        Function<Call, ExplanationRoutes> explanations = call -> new ExplanationRoutes(gate.clusterFor(call));
         Function<Call, HistoryRoutes> history = call -> new HistoryRoutes(gate.clusterFor(call));
-        Function<Call, Inspections> inspections = call -> new Inspections(gate.clusterFor(call));
-        Function<Call, Mending> mending = call -> new Mending(gate.clusterFor(call));
+        Function<Call, InspectionRoutes> inspections = call -> new InspectionRoutes(gate.clusterFor(call));
+        Function<Call, RecoveryRoutes> mending = call -> new RecoveryRoutes(gate.clusterFor(call));
         Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call));
         Router router = Router.router(vertx);
         router.route().handler(peers::admit);

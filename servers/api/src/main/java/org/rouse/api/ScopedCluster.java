@@ -9,9 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.ClusterStatus;
-import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.DiskUsage;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
@@ -160,7 +160,7 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
 
     @Override
     public CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent) {
+            SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers) {
         throw denied();
     }
 

@@ -84,7 +84,7 @@ final class SignInRoutes {
                                 new OpenIdClient(settings).finish(redirect, new CodeVerifier(verifier), response);
                         return PersonClaims.session(claims, settings, Instant.now());
                     },
-                    session -> Administration.issue(coordinator, call, session, session.name()));
+                    session -> AdminRoutes.issue(coordinator, call, session, session.name()));
         });
     }
 

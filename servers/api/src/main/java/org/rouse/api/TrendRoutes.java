@@ -57,36 +57,38 @@ final class TrendRoutes {
                 .setSinceUs(wanted.getSinceUs())
                 .setUntilUs(wanted.getUntilUs())
                 .setEveryMs(everyMs);
-        new Poll(coordinator, call, asked, ShardRequest.newBuilder().setTrend(query), PAGE_BYTES).then(replies -> {
-            ShardReply reply = requireNonNull(replies.get(building));
-            if (!reply.hasTrend()) {
-                throw Rejection.of(reply);
-            }
-            TrendPage page = reply.getTrend();
-            call.reply(200, json -> {
-                JsonWriter.objects(json, "series", page.getSeriesList(), series -> {
-                    json.writeStringField("device", series.getDevice());
-                    json.writeStringField("point", series.getPoint());
-                    json.writeStringField("role", series.getRole());
-                    JsonWriter.objects(json, "rows", series.getRowsList(), row -> write(json, row, everyMs > 0));
+        new ScatterGather(coordinator, call, asked, ShardRequest.newBuilder().setTrend(query), PAGE_BYTES)
+                .then(replies -> {
+                    ShardReply reply = requireNonNull(replies.get(building));
+                    if (!reply.hasTrend()) {
+                        throw Rejection.of(reply);
+                    }
+                    TrendPage page = reply.getTrend();
+                    call.reply(200, json -> {
+                        JsonWriter.objects(json, "series", page.getSeriesList(), series -> {
+                            json.writeStringField("device", series.getDevice());
+                            json.writeStringField("point", series.getPoint());
+                            json.writeStringField("role", series.getRole());
+                            JsonWriter.objects(
+                                    json, "rows", series.getRowsList(), row -> write(json, row, everyMs > 0));
+                        });
+                        Views.time(json, "next", page.getNextUs());
+                        json.writeBooleanField("incomplete", page.getIncomplete());
+                        json.writeStringField("time_zone", page.getTimeZone().isEmpty() ? "UTC" : page.getTimeZone());
+                    });
                 });
-                Views.time(json, "next", page.getNextUs());
-                json.writeBooleanField("incomplete", page.getIncomplete());
-                json.writeStringField("time_zone", page.getTimeZone().isEmpty() ? "UTC" : page.getTimeZone());
-            });
-        });
     }
 
     /** A point that is not observed is left out, so that a dashboard shows a gap. */
     void metrics(Call call) {
         List<String> buildings =
                 Buildings.chosen(coordinator, call.query(List.of("building")).optionalText("building"));
-        new Poll(
+        new ScatterGather(
                         coordinator,
                         call,
                         buildings,
                         ShardRequest.newBuilder().setPointValues(true),
-                        Math.max(Poll.USUAL_BYTES, Math.min(PAGE_BYTES, 16 * PAGE_BYTES / buildings.size())))
+                        Math.max(ScatterGather.USUAL_BYTES, Math.min(PAGE_BYTES, 16 * PAGE_BYTES / buildings.size())))
                 .then(replies -> {
                     PrometheusPage page = new PrometheusPage();
                     page.family("rouse_points_up", "gauge", "Whether the building's leader has given its points");

@@ -16,9 +16,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.ClusterStatus;
-import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.DiskUsage;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SeenCertificate;
@@ -57,7 +57,7 @@ final class FakeCoordinator implements Coordinator {
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
     volatile SiteFiles site = SiteFiles.of(Map.of());
-    volatile Consent consent = Consent.NONE;
+    volatile EditWaivers editWaivers = EditWaivers.NONE;
 
     record Asked(String building, ShardRequest request, Consumer<ShardReply> reply) {
         void answer(ShardReply.Builder answer) {
@@ -95,12 +95,12 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent) {
+            SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers) {
         if (files.files().isEmpty()) {
             return failedFuture(new MistakeException(List.of("devices.csv: missing", "points.csv: missing")));
         }
         site = files;
-        this.consent = consent;
+        this.editWaivers = editWaivers;
         return completedFuture(new InstalledSite(2, true, 1, 1, 0, List.of(who + ": " + why)));
     }
 

@@ -76,7 +76,7 @@ public interface Coordinator {
 
     /** The same, but a mistake if {@code base} is not zero and another version is in force. */
     default CompletableFuture<InstalledSite> apply(SiteFiles files, String who, String why, long base) {
-        return apply(files, who, why, base, List.of(), Consent.NONE);
+        return apply(files, who, why, base, List.of(), EditWaivers.NONE);
     }
 
     /**
@@ -84,7 +84,7 @@ public interface Coordinator {
      * strand a hold, disarm a safety rule or lose tuples is a mistake, unless it has the consent to.
      */
     CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent);
+            SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers);
 
     /** Fails as an apply of these files and units would, that has every consent, and changes nothing. */
     CompletableFuture<Void> check(SiteFiles files, List<Unit> units);

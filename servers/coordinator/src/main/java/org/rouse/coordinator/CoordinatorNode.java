@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.Tokens;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CertificateChange;
@@ -37,7 +37,7 @@ import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Transport;
 import org.rouse.rules.Names;
-import org.rouse.shard.clients.Warrants;
+import org.rouse.shard.clients.RevocationGuard;
 import org.rouse.site.Place;
 import org.rouse.site.SiteFiles;
 
@@ -53,33 +53,38 @@ public final class CoordinatorNode implements Coordinator {
     private static final String STARTING = "this node has not heard from the catalog yet; ask again";
     private static final String LATE = "this node stood still or lost its client, so the request may be old; ask again";
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final Executor background;
     private final Warrant warrant;
     private final BooleanSupplier awaited;
     private final Supplier<String> reason;
 
     private CoordinatorNode(
-            Hosting hosting, Executor background, Warrant warrant, BooleanSupplier awaited, Supplier<String> reason) {
+            HostedGroups hostedGroups,
+            Executor background,
+            Warrant warrant,
+            BooleanSupplier awaited,
+            Supplier<String> reason) {
         this.reason = reason;
         this.awaited = awaited;
         this.warrant = warrant;
-        this.hosting = hosting;
+        this.hostedGroups = hostedGroups;
         this.background = background;
     }
 
     /** Reads the disk, which blocks, and starts the node on its loops. Its name is its transport's. */
     public static CoordinatorNode start(NodeSettings settings, NodeResources resources, NodeListener listener) {
         StoredToken first = Tokens.stored(TokenGrant.FIRST, settings.firstTokenHash());
-        Hosting hosting = new Hosting(
+        HostedGroups hostedGroups = new HostedGroups(
                 Directories.founding(settings.founders(), settings.replicas(), first), settings, resources, listener);
-        hosting.start();
+        hostedGroups.start();
         CoordinatorNode node = new CoordinatorNode(
-                hosting, resources.background(), Warrant.getDefaultInstance(), () -> true, () -> "");
-        hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
-        hosting.loop().execute(() -> hosting.places()
+                hostedGroups, resources.background(), Warrant.getDefaultInstance(), () -> true, () -> "");
+        hostedGroups.loop().execute(() -> node.recordRenewals(resources.transport()));
+        hostedGroups.loop().execute(() -> hostedGroups
+                .places()
                 .keepOnRecord(
-                        hosting,
+                        hostedGroups,
                         seat -> node.change(
                                 CatalogRequest.newBuilder().setBy(node.name()).setPlaceCoordinator(seat))));
         return node;
@@ -87,107 +92,108 @@ public final class CoordinatorNode implements Coordinator {
 
     /** Takes the places of a cluster file that has changed. */
     public void setPlaces(Map<String, Place> places) {
-        hosting.places().set(places);
+        hostedGroups.places().set(places);
     }
 
     @Override
     public String name() {
-        return hosting.self();
+        return hostedGroups.self();
     }
 
     @Override
     public CoordinatorNode actingFor(String secret) {
-        Warrant known = hosting.warrant(TokenGrant.hash(secret));
+        Warrant known = hostedGroups.warrant(TokenGrant.hash(secret));
         if (known == null) {
             throw new RevokedException();
         }
-        return new CoordinatorNode(hosting, background, known, awaited, reason);
+        return new CoordinatorNode(hostedGroups, background, known, awaited, reason);
     }
 
     @Override
     public CoordinatorNode forAsLongAs(BooleanSupplier stillAwaited) {
-        return new CoordinatorNode(hosting, background, warrant, stillAwaited, reason);
+        return new CoordinatorNode(hostedGroups, background, warrant, stillAwaited, reason);
     }
 
     @Override
     public CoordinatorNode because(Supplier<String> why) {
-        return new CoordinatorNode(hosting, background, warrant, awaited, why);
+        return new CoordinatorNode(hostedGroups, background, warrant, awaited, why);
     }
 
     @Override
     public boolean isCutOff() {
-        return hosting.doubts().isCutOff();
+        return hostedGroups.doubts().isCutOff();
     }
 
     @Override
     public boolean isOutOfReach(String building) {
-        return hosting.siteHiding(building) != null;
+        return hostedGroups.siteHiding(building) != null;
     }
 
     @Override
     public List<String> buildings() {
-        return hosting.directory().getBuildingsList();
+        return hostedGroups.directory().getBuildingsList();
     }
 
     @Override
     public boolean mayLackBuildings() {
-        return hosting.doubts().mayLackBuildings();
+        return hostedGroups.doubts().mayLackBuildings();
     }
 
     @Override
     public int clusterVersion() {
-        return hosting.clusterVersion();
+        return hostedGroups.clusterVersion();
     }
 
     @Override
     public long siteVersion() {
-        return hosting.directory().getSiteVersion();
+        return hostedGroups.directory().getSiteVersion();
     }
 
     @Override
     public List<String> formerBuildings() {
-        return Directories.formerBuildings(hosting.directory());
+        return Directories.formerBuildings(hostedGroups.directory());
     }
 
     /** The node that last told this one that it leads the building. */
     public @Nullable String leaderOf(String building) {
-        Group group = hosting.group(building);
+        Group group = hostedGroups.group(building);
         return group == null ? null : group.leader();
     }
 
     public List<String> membersOf(String building) {
-        return hosting.members(building);
+        return hostedGroups.members(building);
     }
 
     @Override
     public boolean hasRejoined() {
-        return hosting.directory().getSiteVersion() > 0
-                && hosting.groups().stream().allMatch(Group::hasRejoined);
+        return hostedGroups.directory().getSiteVersion() > 0
+                && hostedGroups.groups().stream().allMatch(Group::hasRejoined);
     }
 
     /** Tells the other nodes where this one serves the API, so that their consoles can link to it. */
     public void advertise(String apiUrl) {
-        hosting.advertise(apiUrl);
+        hostedGroups.advertise(apiUrl);
     }
 
     /** How many messages were malformed, or came from a node that may not send them. */
     public long droppedMessages() {
-        return hosting.drops();
+        return hostedGroups.drops();
     }
 
     @Override
     public void request(String building, ShardRequest request, Consumer<ShardReply> reply) {
-        if (Warrants.voids(hosting.tokens(), warrant)) {
-            hosting.loop().execute(() -> reply.accept(Warrants.REVOKED));
+        if (RevocationGuard.voids(hostedGroups.tokens(), warrant)) {
+            hostedGroups.loop().execute(() -> reply.accept(RevocationGuard.REVOKED));
             return;
         }
         if (!awaited.getAsBoolean()) {
-            hosting.loop()
+            hostedGroups
+                    .loop()
                     .execute(() -> reply.accept(
                             ShardReply.newBuilder().setUnavailable(LATE).build()));
             return;
         }
-        Group group = building.equals(Directories.CATALOG) ? null : hosting.group(building);
+        Group group = building.equals(Directories.CATALOG) ? null : hostedGroups.group(building);
         if (group != null) {
             long deadlineUs = Integer.toUnsignedLong(request.getSubmit().getDeadlineMs()) * 1000;
             group.call(
@@ -199,9 +205,9 @@ public final class CoordinatorNode implements Coordinator {
             return;
         }
         ShardReply.Builder refusal = ShardReply.newBuilder();
-        if (hosting.directory().getVersion() == 0) {
+        if (hostedGroups.directory().getVersion() == 0) {
             refusal.setUnavailable(STARTING);
-        } else if (!hosting.doubts().mayDeny()
+        } else if (!hostedGroups.doubts().mayDeny()
                 || mayLackBuildings()
                 || buildings().contains(building)) {
             refusal.setUnavailable("this node knows no building " + Names.quoted(building)
@@ -210,12 +216,12 @@ public final class CoordinatorNode implements Coordinator {
             refusal.setNotFound(
                     "the site has no building " + Names.quoted(building) + Names.suggestion(building, buildings()));
         }
-        hosting.loop().execute(() -> reply.accept(refusal.build()));
+        hostedGroups.loop().execute(() -> reply.accept(refusal.build()));
     }
 
     @Override
     public CompletableFuture<InstalledSite> apply(
-            SiteFiles files, String who, String why, long base, List<Unit> units, Consent consent) {
+            SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers) {
         if (who.length() > MOST_NOTE_CHARS || why.length() > MOST_NOTE_CHARS) {
             return CompletableFuture.failedFuture(
                     new MistakeException("who and why have at most " + MOST_NOTE_CHARS + " characters each"));
@@ -227,13 +233,13 @@ public final class CoordinatorNode implements Coordinator {
                     .setWhy(why)
                     .setBase(base)
                     .addAllUnits(units)
-                    .setAbandonHolds(consent.abandonsHolds())
-                    .setSource(Packing.pack(files));
+                    .setAbandonHolds(editWaivers.abandonsHolds())
+                    .setSource(Compression.pack(files));
             ask(
                     CatalogRequest.newBuilder()
                             .setApply(site)
-                            .addAllDisarm(consent.disarm())
-                            .addAllDropTuples(consent.dropTuples()),
+                            .addAllDisarm(editWaivers.disarm())
+                            .addAllDropTuples(editWaivers.dropTuples()),
                     done,
                     reply -> done.complete(applied(reply.getApplied())));
         });
@@ -242,7 +248,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public CompletableFuture<Void> check(SiteFiles files, List<Unit> units) {
-        return CompletableFuture.supplyAsync(() -> Packing.pack(files), background)
+        return CompletableFuture.supplyAsync(() -> Compression.pack(files), background)
                 .thenCompose(source -> change(CatalogRequest.newBuilder()
                         .setCheckSite(StoredSite.newBuilder().addAllUnits(units).setSource(source))));
     }
@@ -265,7 +271,7 @@ public final class CoordinatorNode implements Coordinator {
                 CatalogRequest.newBuilder().setSource(version),
                 done,
                 reply -> background.execute(
-                        () -> done.complete(Packing.files(reply.getSites(0).getSource()))));
+                        () -> done.complete(Compression.files(reply.getSites(0).getSource()))));
         return done;
     }
 
@@ -281,46 +287,46 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public List<String> peerUrls() {
-        return hosting.peers().lastApiUrls();
+        return hostedGroups.peers().lastApiUrls();
     }
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return StatusSurvey.take(hosting);
+        return StatusSurvey.take(hostedGroups);
     }
 
     @Override
     public Optional<TokenGrant> token(String secret) {
-        String apart = hosting.peers().whyApart();
+        String apart = hostedGroups.peers().whyApart();
         if (!apart.isEmpty()) {
             throw new UnavailableException(apart);
         }
-        if (hosting.doubts().isStuckBehind()) {
+        if (hostedGroups.doubts().isStuckBehind()) {
             throw new UnavailableException("this node's disk hangs, so it lacks the latest changes; ask another");
         }
         String hash = TokenGrant.hash(secret);
-        if (hosting.siteRevocations().bars(hash)) {
+        if (hostedGroups.siteRevocations().bars(hash)) {
             return Optional.empty();
         }
-        StoredToken known = hosting.token(hash);
+        StoredToken known = hostedGroups.token(hash);
         if (known == null) {
-            if (hosting.isAlone()) {
+            if (hostedGroups.isAlone()) {
                 throw new UnavailableException(
                         "this site knows no such token, and cannot ask the data centres; use one from before its line went down");
             }
-            if (!hosting.doubts().mayDeny() || hosting.doubts().mayBeBehind()) {
+            if (!hostedGroups.doubts().mayDeny() || hostedGroups.doubts().mayBeBehind()) {
                 throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
             }
             // It may have caught up only just now.
-            known = hosting.token(hash);
+            known = hostedGroups.token(hash);
         }
         return Optional.ofNullable(known).map(Tokens::grant);
     }
 
     @Override
     public List<TokenGrant> tokens() {
-        return hosting.directory().getTokensList().stream()
-                .filter(token -> !hosting.siteRevocations().bars(token.getHash()))
+        return hostedGroups.directory().getTokensList().stream()
+                .filter(token -> !hostedGroups.siteRevocations().bars(token.getHash()))
                 .map(Tokens::grant)
                 .toList();
     }
@@ -328,7 +334,7 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
         // A catalog's leader of an earlier release would not object.
-        if (!token.isPlain() && hosting.directory().getVersion() > 0 && clusterVersion() < Tokens.LIMITS_VERSION) {
+        if (!token.isPlain() && hostedGroups.directory().getVersion() > 0 && clusterVersion() < Tokens.LIMITS_VERSION) {
             return CompletableFuture.failedFuture(new MistakeException(Tokens.UPGRADE_FIRST));
         }
         return change(
@@ -337,16 +343,17 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public CompletableFuture<Void> revokeToken(String name, String by) {
-        if (hosting.isAlone()) {
-            return hosting.siteRevocations().revoke(name, hash -> true, by, reason.get(), warrant);
+        if (hostedGroups.isAlone()) {
+            return hostedGroups.siteRevocations().revoke(name, hash -> true, by, reason.get(), warrant);
         }
         return change(CatalogRequest.newBuilder().setBy(by).setRevokeToken(name));
     }
 
     @Override
     public CompletableFuture<Void> signOut(String person) {
-        if (hosting.isAlone()) {
-            return hosting.siteRevocations()
+        if (hostedGroups.isAlone()) {
+            return hostedGroups
+                    .siteRevocations()
                     .revoke(
                             person,
                             hash -> Tokens.shortened(hash) == warrant.getToken(),
@@ -359,13 +366,13 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public List<DiskUsage> disks() {
-        return hosting.disks().heard();
+        return hostedGroups.disks().heard();
     }
 
     @Override
     public List<SeenCertificate> certificates() {
-        return Certificates.nodes(hosting.directory()).stream()
-                .map(hosting.alarms()::certificate)
+        return Certificates.nodes(hostedGroups.directory()).stream()
+                .map(hostedGroups.alarms()::certificate)
                 .toList();
     }
 
@@ -389,7 +396,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public Revocations revocations() {
-        return hosting.revocations();
+        return hostedGroups.revocations();
     }
 
     @Override
@@ -399,9 +406,10 @@ public final class CoordinatorNode implements Coordinator {
 
     /** Has the catalog end the old certificate of each node that has come here with a new one. */
     private void recordRenewals(Transport transport) {
-        Map<String, Integer> news = Certificates.unrecorded(hosting.directory(), transport.renewalsSeen());
-        Runnable again = () ->
-                hosting.loop().execute(() -> hosting.loop().after(RENEWALS_EVERY_US, () -> recordRenewals(transport)));
+        Map<String, Integer> news = Certificates.unrecorded(hostedGroups.directory(), transport.renewalsSeen());
+        Runnable again = () -> hostedGroups
+                .loop()
+                .execute(() -> hostedGroups.loop().after(RENEWALS_EVERY_US, () -> recordRenewals(transport)));
         if (news.isEmpty()) {
             again.run();
         } else {
@@ -409,7 +417,7 @@ public final class CoordinatorNode implements Coordinator {
                             .setBy(name())
                             .setRenewCertificates(CertificateChange.newBuilder()
                                     .putAllRenewed(news)
-                                    .putAllIssuedAfterS(Certificates.issuedAfterS(hosting.directory()))))
+                                    .putAllIssuedAfterS(Certificates.issuedAfterS(hostedGroups.directory()))))
                     .whenComplete((done, failure) -> again.run());
         }
     }
@@ -432,8 +440,8 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<Void> handOver() {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        hosting.beginStopping();
-        hosting.loop().execute(() -> awaitHandOver(HAND_OVER_POLLS, done));
+        hostedGroups.beginStopping();
+        hostedGroups.loop().execute(() -> awaitHandOver(HAND_OVER_POLLS, done));
         return done;
     }
 
@@ -442,7 +450,7 @@ public final class CoordinatorNode implements Coordinator {
      * log that is left. Whatever only the others had is lost. It gives the names of those groups.
      */
     public CompletableFuture<List<String>> forceRecovery() {
-        return Forcing.order(hosting);
+        return ForcedRecovery.order(hostedGroups);
     }
 
     /** Whether a file of this name in a node's folder shows that it has founded or joined a cluster. */
@@ -459,7 +467,7 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     private void awaitHandOver(int pollsLeft, CompletableFuture<Void> done) {
-        List<String> kept = hosting.groups().stream()
+        List<String> kept = hostedGroups.groups().stream()
                 .filter(group -> group.placement().getHoldersCount() > 1)
                 .filter(group -> group.lead() != null || name().equals(group.leader()))
                 .map(Group::name)
@@ -470,7 +478,7 @@ public final class CoordinatorNode implements Coordinator {
             done.completeExceptionally(
                     new UnavailableException("no other member was ready to take over " + String.join(", ", kept)));
         } else {
-            hosting.loop().after(HAND_OVER_POLL_US, () -> awaitHandOver(pollsLeft - 1, done));
+            hostedGroups.loop().after(HAND_OVER_POLL_US, () -> awaitHandOver(pollsLeft - 1, done));
         }
     }
 
@@ -488,9 +496,9 @@ public final class CoordinatorNode implements Coordinator {
 
     private void ask(CatalogRequest.Builder request, CompletableFuture<?> toFail, Consumer<CatalogReply> success) {
         // Judged now, not on the loop: until then this node cannot know that the caller's token has been revoked.
-        boolean starting = hosting.directory().getVersion() == 0;
-        hosting.loop().execute(() -> {
-            Group catalog = hosting.group(Directories.CATALOG);
+        boolean starting = hostedGroups.directory().getVersion() == 0;
+        hostedGroups.loop().execute(() -> {
+            Group catalog = hostedGroups.group(Directories.CATALOG);
             if (!awaited.getAsBoolean()) {
                 toFail.completeExceptionally(new UnavailableException(LATE));
                 return;
@@ -499,12 +507,12 @@ public final class CoordinatorNode implements Coordinator {
                 toFail.completeExceptionally(new UnavailableException(STARTING));
                 return;
             }
-            if (Warrants.voids(hosting.tokens(), warrant)) {
+            if (RevocationGuard.voids(hostedGroups.tokens(), warrant)) {
                 toFail.completeExceptionally(new RevokedException());
                 return;
             }
             Question question = Question.newBuilder()
-                    .setCatalog(request.setId(hosting.randomId())
+                    .setCatalog(request.setId(hostedGroups.randomId())
                             .setWarrant(warrant)
                             .setWhy(reason.get()))
                     .build();
@@ -514,9 +522,9 @@ public final class CoordinatorNode implements Coordinator {
                     result -> {
                         if (!result.hasCatalog()) {
                             toFail.completeExceptionally(
-                                    hosting.isAlone()
+                                    hostedGroups.isAlone()
                                             ? new OutOfReachException(
-                                                    hosting.reach().whyHidden(catalog))
+                                                    hostedGroups.reach().whyHidden(catalog))
                                             : new UnavailableException(result.getUnavailable()));
                         } else if (!result.getCatalog().getOutOfReach().isEmpty()) {
                             toFail.completeExceptionally(

@@ -13,23 +13,23 @@ import org.rouse.coordinator.proto.Seat;
 final class DirectoryDoubts {
     private static final long FINDING_OTHERS_US = 15_000_000;
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final WatchedDisk disk;
     private final long startedUs;
 
-    DirectoryDoubts(Hosting hosting, WatchedDisk disk) {
-        this.hosting = hosting;
+    DirectoryDoubts(HostedGroups hostedGroups, WatchedDisk disk) {
+        this.hostedGroups = hostedGroups;
         this.disk = disk;
-        startedUs = hosting.loop().nowUs();
+        startedUs = hostedGroups.loop().nowUs();
     }
 
     /** Whether the directory is older than another node's, or this node has not had the time to find out. */
     boolean mayBeBehind() {
-        Directory own = hosting.directory();
+        Directory own = hostedGroups.directory();
         List<Heartbeat> others = heardAmong(own.getCoordinatorsList());
         boolean unheard = others.isEmpty() && own.getCoordinatorsCount() > 1;
         return own.getVersion() == 0
-                || (unheard && hosting.loop().nowUs() - startedUs < FINDING_OTHERS_US)
+                || (unheard && hostedGroups.loop().nowUs() - startedUs < FINDING_OTHERS_US)
                 || others.stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
     }
 
@@ -46,12 +46,12 @@ final class DirectoryDoubts {
     /** Whether a newer directory could exist without this node hearing of it. */
     private boolean mayHaveMissedNews() {
         return isOutOfTouch()
-                || hosting.isAlone()
-                || (hosting.peers().isWaking() && hosting.directory().getCoordinatorsCount() > 1);
+                || hostedGroups.isAlone()
+                || (hostedGroups.peers().isWaking() && hostedGroups.directory().getCoordinatorsCount() > 1);
     }
 
     boolean mayLackBuildings() {
-        return mayHaveMissedNews() || hosting.peers().knowsOfOtherBuildings(hosting.directory());
+        return mayHaveMissedNews() || hostedGroups.peers().knowsOfOtherBuildings(hostedGroups.directory());
     }
 
     /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
@@ -64,18 +64,18 @@ final class DirectoryDoubts {
     }
 
     private boolean hearsAMajorityOr(Predicate<Lead> leader) {
-        List<Seat> seats = hosting.directory().getCoordinatorsList();
+        List<Seat> seats = hostedGroups.directory().getCoordinatorsList();
         List<Heartbeat> heard = heardAmong(seats);
         return 2 * (heard.size() + 1) > seats.size()
-                || hosting.leads().stream().anyMatch(leader)
+                || hostedGroups.leads().stream().anyMatch(leader)
                 || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);
     }
 
     private List<Heartbeat> heardAmong(List<Seat> seats) {
         return seats.stream()
                 .map(Seat::getNode)
-                .filter(node -> !node.equals(hosting.self()))
-                .map(hosting::heartbeat)
+                .filter(node -> !node.equals(hostedGroups.self()))
+                .map(hostedGroups::heartbeat)
                 .filter(Objects::nonNull)
                 .toList();
     }

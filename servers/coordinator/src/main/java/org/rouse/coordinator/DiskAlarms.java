@@ -27,7 +27,7 @@ final class DiskAlarms {
     private static final Logger LOG = LoggerFactory.getLogger(DiskAlarms.class);
     private static final long LOOK_EVERY_US = 5_000_000;
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final Disk disk;
     private final Executor background;
     private final Map<String, Shortage> shortages = new TreeMap<>();
@@ -39,8 +39,8 @@ final class DiskAlarms {
 
     private record Shortage(DiskUsage.Level level, Alarm alarm) {}
 
-    DiskAlarms(Hosting hosting, Disk disk, Executor background) {
-        this.hosting = hosting;
+    DiskAlarms(HostedGroups hostedGroups, Disk disk, Executor background) {
+        this.hostedGroups = hostedGroups;
         this.disk = disk;
         this.background = background;
     }
@@ -51,12 +51,12 @@ final class DiskAlarms {
             try {
                 own = disk.space();
             } catch (IOException e) {
-                LOG.warn("The free space on the disk of {} cannot be measured: {}", hosting.self(), e.toString());
+                LOG.warn("The free space on the disk of {} cannot be measured: {}", hostedGroups.self(), e.toString());
             }
-            hosting.loop().execute(() -> {
+            hostedGroups.loop().execute(() -> {
                 review();
                 makeRoom();
-                hosting.loop().after(LOOK_EVERY_US, this::watch);
+                hostedGroups.loop().after(LOOK_EVERY_US, this::watch);
             });
         });
     }
@@ -78,8 +78,8 @@ final class DiskAlarms {
     /** The disks of the coordinators that are heard. Any thread may ask. */
     List<DiskUsage> heard() {
         List<DiskUsage> disks = new ArrayList<>();
-        for (Seat seat : hosting.directory().getCoordinatorsList()) {
-            Heartbeat beat = hosting.heartbeat(seat.getNode());
+        for (Seat seat : hostedGroups.directory().getCoordinatorsList()) {
+            Heartbeat beat = hostedGroups.heartbeat(seat.getNode());
             if (beat != null && beat.getDiskTotalMib() > 0) {
                 disks.add(new DiskUsage(seat.getNode(), beat.getDiskFreeMib(), beat.getDiskTotalMib()));
             }
@@ -89,7 +89,7 @@ final class DiskAlarms {
 
     /** A node that falls silent keeps its alarm, since the full disk may be what stopped it. */
     private void review() {
-        Directory directory = hosting.directory();
+        Directory directory = hostedGroups.directory();
         heard().forEach(usage -> shortages.compute(usage.node(), (node, before) -> judge(usage, before)));
         shortages.keySet().removeIf(node -> directory.getCoordinatorsList().stream()
                 .noneMatch(seat -> seat.getNode().equals(node)));
@@ -101,14 +101,15 @@ final class DiskAlarms {
 
     private void makeRoom() {
         boolean was = isGivingUp;
-        isGivingUp = new DiskUsage(hosting.self(), own.freeBytes() >> 20, own.totalBytes() >> 20).mustGiveUpRecords();
+        isGivingUp =
+                new DiskUsage(hostedGroups.self(), own.freeBytes() >> 20, own.totalBytes() >> 20).mustGiveUpRecords();
         if (isGivingUp && !was) {
             LOG.warn(
                     "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends.",
-                    hosting.self());
+                    hostedGroups.self());
         }
         if (isGivingUp) {
-            hosting.groups().forEach(Group::giveUpSpace);
+            hostedGroups.groups().forEach(Group::giveUpSpace);
         }
     }
 
@@ -120,7 +121,7 @@ final class DiskAlarms {
         if (before != null && before.level() == level) {
             return before;
         }
-        if (usage.node().equals(hosting.self())) {
+        if (usage.node().equals(hostedGroups.self())) {
             LOG.warn("{}: {}", level.alarm, usage.warning(level));
         }
         return new Shortage(
@@ -129,14 +130,15 @@ final class DiskAlarms {
                         level.alarm,
                         usage.node(),
                         usage.warning(level),
-                        hosting.loop().wallUs()));
+                        hostedGroups.loop().wallUs()));
     }
 
     private String buildingOf(String node, Directory directory) {
         List<String> buildings = directory.getBuildingsList();
         return Stream.concat(
                         buildings.stream()
-                                .filter(building -> hosting.members(building).contains(node)),
+                                .filter(building ->
+                                        hostedGroups.members(building).contains(node)),
                         buildings.stream())
                 .findFirst()
                 .orElse("");

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.Callee;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.peers.LeaderEndpoint;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.Lead;
@@ -35,7 +35,7 @@ import org.rouse.replication.ReplicaNode;
  * member --no longer a holder--> absent, with its files deleted
  * </pre>
  *
- * {@link Steering} says why a replica that still counts is never deleted.
+ * {@link MembershipReconciler} says why a replica that still counts is never deleted.
  */
 final class Group {
     private final String name;
@@ -43,9 +43,9 @@ final class Group {
     private final Node node;
     private final Supplier<ReplicatedService> services;
     private final LeaderCaller caller;
-    private final Callee callee;
+    private final LeaderEndpoint leaderEndpoint;
     private volatile Placement placement;
-    private volatile @Nullable Steering steering;
+    private volatile @Nullable MembershipReconciler membershipReconciler;
     private volatile @Nullable ReplicatedService service;
     private volatile @Nullable Member member;
     private final Map<String, Long> holdersSince = new HashMap<>();
@@ -70,8 +70,8 @@ final class Group {
         this.loop = loop;
         this.node = node;
         this.services = services;
-        callee = new Callee(name, loop, node.transport);
-        caller = new LeaderCaller(name, loop, node.transport, callee, firstCallId, this::waitingFor);
+        leaderEndpoint = new LeaderEndpoint(name, loop, node.transport);
+        caller = new LeaderCaller(name, loop, node.transport, leaderEndpoint, firstCallId, this::waitingFor);
     }
 
     /** {@code onDisk} says that files of this group were there at start-up. */
@@ -132,7 +132,7 @@ final class Group {
 
     /** Something has changed that may call for other members or another leader. */
     void steerSoon() {
-        Steering leading = steering;
+        MembershipReconciler leading = membershipReconciler;
         if (leading != null) {
             loop.execute(leading::nudge);
         }
@@ -217,7 +217,7 @@ final class Group {
     /** Null unless this node leads. */
     @Nullable
     Lead lead() {
-        Steering leading = steering;
+        MembershipReconciler leading = membershipReconciler;
         return leading == null ? null : leading.lead();
     }
 
@@ -290,7 +290,7 @@ final class Group {
         public void apply(long index, long term, byte[] entry) {
             appliedBytes += entry.length;
             service.apply(index, term, entry);
-            Steering leading = steering;
+            MembershipReconciler leading = membershipReconciler;
             if (leading != null) {
                 leading.applied();
             }
@@ -330,19 +330,20 @@ final class Group {
         @Override
         public void startedLeading(long term) {
             service.startedLeading(term);
-            callee.startServing(service);
-            Steering begun = new Steering(Group.this, loop, node, requireNonNull(member), service, term);
-            steering = begun;
+            leaderEndpoint.startServing(service);
+            MembershipReconciler begun =
+                    new MembershipReconciler(Group.this, loop, node, requireNonNull(member), service, term);
+            membershipReconciler = begun;
             begun.steer();
             node.peers.announce();
         }
 
         @Override
         public void stoppedLeading() {
-            requireNonNull(steering).stop();
-            steering = null;
+            requireNonNull(membershipReconciler).stop();
+            membershipReconciler = null;
             // First, so that the "unavailable" of each open request is not passed on: its caller asks the next leader.
-            callee.stopServing();
+            leaderEndpoint.stopServing();
             service.stoppedLeading();
         }
     }

@@ -27,7 +27,7 @@ final class GroupFactory {
 
     private static final int LEADER_WEIGHT = 1000;
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final ShardHost shardHost;
     private final NodeResources resources;
     private final Directory founding;
@@ -39,7 +39,7 @@ final class GroupFactory {
     private final long[] loadByLoop;
 
     GroupFactory(
-            Hosting hosting,
+            HostedGroups hostedGroups,
             ShardHost shardHost,
             NodeResources resources,
             Directory founding,
@@ -47,7 +47,7 @@ final class GroupFactory {
             WatchedDisk disk,
             VolumeHost volumes,
             SplittableRandom random) {
-        this.hosting = hosting;
+        this.hostedGroups = hostedGroups;
         this.shardHost = shardHost;
         this.resources = resources;
         this.founding = founding;
@@ -55,7 +55,7 @@ final class GroupFactory {
         this.disk = disk;
         this.volumes = volumes;
         this.random = random;
-        loop = hosting.loop();
+        loop = hostedGroups.loop();
         loadByLoop = new long[resources.loops().size()];
     }
 
@@ -70,7 +70,7 @@ final class GroupFactory {
                     loop,
                     shared,
                     random.nextLong(),
-                    () -> new Catalog(founding, loop, resources.background(), hosting, audit.get()));
+                    () -> new Catalog(founding, loop, resources.background(), hostedGroups, audit.get()));
         }
         Loop own = leastLoadedLoop(placement);
         // Handing work to another thread costs more than it saves, unless that thread would be idle.
@@ -92,14 +92,14 @@ final class GroupFactory {
                                         disk,
                                         resources.background(),
                                         HISTORY_MIB,
-                                        error -> hosting.contained(name, error)),
+                                        error -> hostedGroups.contained(name, error)),
                                 new OtherHistories(name, own, shared.transport(), () -> historians(name)),
                                 own),
                         records.get(),
                         own,
                         leaders,
                         resources.background(),
-                        hosting.siteRevocations()));
+                        hostedGroups.siteRevocations()));
     }
 
     /** For one loop. A node that never holds a group keeps nothing for it. */
@@ -114,14 +114,14 @@ final class GroupFactory {
     }
 
     private List<String> keepersOfVolumes(String group) {
-        return hosting.clusterVersion() >= VolumeHost.FIRST_VERSION ? historians(group) : List.of();
+        return hostedGroups.clusterVersion() >= VolumeHost.FIRST_VERSION ? historians(group) : List.of();
     }
 
     /** The holders, but for those that are dead and being removed, whom nobody should wait for. */
     private List<String> historians(String building) {
-        List<String> holders = new ArrayList<>(hosting.members(building));
-        for (Seat seat : hosting.directory().getCoordinatorsList()) {
-            if (seat.getLeaving() && hosting.heartbeat(seat.getNode()) == null) {
+        List<String> holders = new ArrayList<>(hostedGroups.members(building));
+        for (Seat seat : hostedGroups.directory().getCoordinatorsList()) {
+            if (seat.getLeaving() && hostedGroups.heartbeat(seat.getNode()) == null) {
                 holders.remove(seat.getNode());
             }
         }
@@ -134,7 +134,7 @@ final class GroupFactory {
         for (int i = 1; i < loadByLoop.length; i++) {
             least = loadByLoop[i] < loadByLoop[least] ? i : least;
         }
-        int rank = placement.getWantedList().indexOf(hosting.self());
+        int rank = placement.getWantedList().indexOf(hostedGroups.self());
         loadByLoop[least] += rank == 0 ? LEADER_WEIGHT : rank > 0 ? LEADER_WEIGHT / 5 : 1;
         return resources.loops().get(least);
     }

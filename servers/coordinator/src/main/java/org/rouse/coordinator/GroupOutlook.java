@@ -8,10 +8,10 @@ import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
-import org.rouse.replication.Outlook;
+import org.rouse.replication.HostKnowledge;
 
 /** Keeps a member with an empty or old disk from starting a second past for a group that has one elsewhere. */
-record GroupOutlook(Group group, Group.Node node) implements Outlook {
+record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     private static final String LISTENING = "listening for the other coordinators";
 
     @Override
@@ -85,7 +85,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
         Leaderless own = group.logEnd();
         return census.isBehind()
                 || census.isLed(group.name())
-                || census.anyLeaderlessLog(group.name(), theirs -> Forcing.BY_LOG.compare(theirs, own) > 0);
+                || census.anyLeaderlessLog(group.name(), theirs -> ForcedRecovery.BY_LOG.compare(theirs, own) > 0);
     }
 
     private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {

@@ -34,12 +34,12 @@ final class ListedPlaces {
     }
 
     /** Runs on the node's first loop, for good. */
-    void keepOnRecord(Hosting hosting, Function<Seat, CompletableFuture<Void>> record) {
-        Directory directory = hosting.directory();
-        String self = hosting.self();
+    void keepOnRecord(HostedGroups hostedGroups, Function<Seat, CompletableFuture<Void>> record) {
+        Directory directory = hostedGroups.directory();
+        String self = hostedGroups.self();
         Place own = Places.respelt(directory, of(self));
-        Runnable again = () -> hosting.loop().after(LOOK_EVERY_US, () -> keepOnRecord(hosting, record));
-        if (hosting.clusterVersion() < Places.SINCE_VERSION
+        Runnable again = () -> hostedGroups.loop().after(LOOK_EVERY_US, () -> keepOnRecord(hostedGroups, record));
+        if (hostedGroups.clusterVersion() < Places.SINCE_VERSION
                 || !places.containsKey(self)
                 || own.equals(Places.of(directory, self))) {
             again.run();
@@ -59,6 +59,6 @@ final class ListedPlaces {
                             }
                             again.run();
                         },
-                        hosting.loop()::execute);
+                        hostedGroups.loop()::execute);
     }
 }

@@ -30,13 +30,13 @@ final class NodeAlarms {
     /** An upgrade of five coordinators, one at a time, takes less. */
     private static final long MIXED_PATIENCE_US = 600_000_000;
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final Supplier<Map<String, Instant>> expiries;
     private @Nullable Long mixedSinceUs;
     private volatile @Nullable Alarm mixed;
 
-    NodeAlarms(Hosting hosting, Supplier<Map<String, Instant>> expiries) {
-        this.hosting = hosting;
+    NodeAlarms(HostedGroups hostedGroups, Supplier<Map<String, Instant>> expiries) {
+        this.hostedGroups = hostedGroups;
         this.expiries = expiries;
     }
 
@@ -44,13 +44,13 @@ final class NodeAlarms {
     void watchReleases() {
         Set<String> releases = new TreeSet<>();
         coordinators()
-                .map(hosting::heartbeat)
+                .map(hostedGroups::heartbeat)
                 .filter(Objects::nonNull)
                 .map(Heartbeat::getRelease)
                 .forEach(releases::add);
-        boolean isHeldBack = hosting.directory().getVersion() > 0
-                && hosting.clusterVersion() < hosting.release().newestVersion();
-        long nowUs = hosting.loop().nowUs();
+        boolean isHeldBack = hostedGroups.directory().getVersion() > 0
+                && hostedGroups.clusterVersion() < hostedGroups.release().newestVersion();
+        long nowUs = hostedGroups.loop().nowUs();
         mixedSinceUs = releases.size() > 1 || isHeldBack ? Objects.requireNonNullElse(mixedSinceUs, nowUs) : null;
         mixed = mixedSinceUs == null || nowUs - mixedSinceUs < MIXED_PATIENCE_US
                 ? null
@@ -61,15 +61,15 @@ final class NodeAlarms {
                                         ? "the coordinators run " + String.join(" and ", releases)
                                         : "a coordinator has yet to be heard running the newer release")
                                 + ", so the older release's bugs last; finish the upgrade, or remove a coordinator that is gone for good",
-                        hosting.loop().wallUs() - (nowUs - mixedSinceUs));
-        hosting.loop().after(LOOK_EVERY_US, this::watchReleases);
+                        hostedGroups.loop().wallUs() - (nowUs - mixedSinceUs));
+        hostedGroups.loop().after(LOOK_EVERY_US, this::watchReleases);
     }
 
     /** Any thread may ask. */
     List<Alarm> of(BuildingPlan plan) {
         List<Alarm> alarms = new ArrayList<>(ofTheCluster(plan.getBuilding()));
-        alarms.addAll(hosting.disks().of(plan.getBuilding()));
-        Stream.ofNullable(hosting.group(plan.getBuilding())).forEach(group -> alarms.addAll(group.conditions()));
+        alarms.addAll(hostedGroups.disks().of(plan.getBuilding()));
+        Stream.ofNullable(hostedGroups.group(plan.getBuilding())).forEach(group -> alarms.addAll(group.conditions()));
         alarms.addAll(ofCertificates(
                 plan.getBuilding(),
                 Stream.concat(
@@ -80,13 +80,14 @@ final class NodeAlarms {
 
     /** The first building's leader may never connect to these. */
     private Stream<String> membersAtASite(String building) {
-        return hosting.members(building).stream()
-                .filter(node -> !Places.of(hosting.directory(), node).site().isEmpty());
+        return hostedGroups.members(building).stream()
+                .filter(node ->
+                        !Places.of(hostedGroups.directory(), node).site().isEmpty());
     }
 
     /** Empty but for the first building. */
     List<Alarm> ofTheCluster(String building) {
-        Directory directory = hosting.directory();
+        Directory directory = hostedGroups.directory();
         return directory.getBuildingsCount() == 0 || !directory.getBuildings(0).equals(building)
                 ? List.of()
                 : Stream.concat(Stream.ofNullable(mixed), ofCertificates(CLUSTER, coordinators()).stream())
@@ -99,16 +100,16 @@ final class NodeAlarms {
     }
 
     SeenCertificate certificate(String node) {
-        CertificateStanding standing = Certificates.standing(hosting.directory(), node);
+        CertificateStanding standing = Certificates.standing(hostedGroups.directory(), node);
         Instant expires = expiries.get().get(node);
         SeenCertificate.State state = standing.getRevoked()
                 ? SeenCertificate.State.REVOKED
-                : SeenCertificate.State.of(expires, hosting.loop().wallUs());
+                : SeenCertificate.State.of(expires, hostedGroups.loop().wallUs());
         return new SeenCertificate(node, standing.getGeneration(), state, expires);
     }
 
     private Stream<String> coordinators() {
-        return hosting.directory().getCoordinatorsList().stream().map(Seat::getNode);
+        return hostedGroups.directory().getCoordinatorsList().stream().map(Seat::getNode);
     }
 
     /** An expiry is a kind of its own, so that it calls a person although the warning was acknowledged. */
@@ -136,7 +137,7 @@ final class NodeAlarms {
                                 + (state == SeenCertificate.State.EXPIRED ? " expired at " : " expires at ")
                                 + first.expires()
                                 + ", after which a node can neither start nor connect; renew each with 'rouse init --renew NODE'",
-                        hosting.loop().wallUs()));
+                        hostedGroups.loop().wallUs()));
     }
 
     static Alarm alarm(String kind, String subject, String text, long sinceUs) {

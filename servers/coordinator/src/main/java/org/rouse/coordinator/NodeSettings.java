@@ -3,7 +3,7 @@ package org.rouse.coordinator;
 import java.util.List;
 import java.util.Map;
 import org.rouse.messages.Release;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.site.Place;
 
 /**
@@ -20,24 +20,25 @@ public record NodeSettings(
         List<String> founders,
         int replicas,
         String firstTokenHash,
-        Sizes sizes,
+        LogSizes logSizes,
         Release release,
         boolean listsTheFirst,
         Map<String, Place> places) {
-    public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
-        this(founders, replicas, firstTokenHash, sizes, release, true, Map.of());
+    public NodeSettings(
+            List<String> founders, int replicas, String firstTokenHash, LogSizes logSizes, Release release) {
+        this(founders, replicas, firstTokenHash, logSizes, release, true, Map.of());
     }
 
-    public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {
-        this(founders, replicas, firstTokenHash, sizes, Release.CURRENT);
+    public NodeSettings(List<String> founders, int replicas, String firstTokenHash, LogSizes logSizes) {
+        this(founders, replicas, firstTokenHash, logSizes, Release.CURRENT);
     }
 
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash) {
-        this(founders, replicas, firstTokenHash, Sizes.DEFAULT);
+        this(founders, replicas, firstTokenHash, LogSizes.DEFAULT);
     }
 
     public NodeSettings withPlaces(Map<String, Place> newPlaces) {
-        return new NodeSettings(founders, replicas, firstTokenHash, sizes, release, listsTheFirst, newPlaces);
+        return new NodeSettings(founders, replicas, firstTokenHash, logSizes, release, listsTheFirst, newPlaces);
     }
 
     public NodeSettings {

@@ -14,62 +14,67 @@ import org.rouse.rules.SiteMap;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.proto.StaleVote;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 
 /** What a node gives its shards, and the way by which their news reaches its listener. */
 final class NodeShardHost implements ShardHost {
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final NodeResources resources;
     private final NodeListener listener;
-    private final Heap heap;
+    private final HeapLimits heapLimits;
     private final int keyPageBytes;
 
-    NodeShardHost(Hosting hosting, NodeResources resources, NodeListener listener, Heap heap, int keyPageBytes) {
-        this.hosting = hosting;
+    NodeShardHost(
+            HostedGroups hostedGroups,
+            NodeResources resources,
+            NodeListener listener,
+            HeapLimits heapLimits,
+            int keyPageBytes) {
+        this.hostedGroups = hostedGroups;
         this.resources = resources;
         this.listener = listener;
-        this.heap = heap;
+        this.heapLimits = heapLimits;
         this.keyPageBytes = keyPageBytes;
     }
 
     @Override
     public List<String> members(String building) {
-        return hosting.members(building);
+        return hostedGroups.members(building);
     }
 
     @Override
     public TokenRoll tokens() {
-        return hosting.tokens();
+        return hostedGroups.tokens();
     }
 
     @Override
     public SiteMap siteMap() {
-        return hosting.siteMap();
+        return hostedGroups.siteMap();
     }
 
     @Override
     public Release release() {
-        return hosting.release();
+        return hostedGroups.release();
     }
 
     @Override
     public int clusterVersion() {
-        return hosting.clusterVersion();
+        return hostedGroups.clusterVersion();
     }
 
     @Override
     public void contained(String group, Throwable error) {
-        hosting.contained(group, error);
+        hostedGroups.contained(group, error);
     }
 
     @Override
     public List<Alarm> conditions(BuildingPlan plan) {
-        return hosting.alarms().of(plan);
+        return hostedGroups.alarms().of(plan);
     }
 
     @Override
-    public Heap heap() {
-        return heap;
+    public HeapLimits heapLimits() {
+        return heapLimits;
     }
 
     @Override
@@ -79,7 +84,7 @@ final class NodeShardHost implements ShardHost {
 
     @Override
     public boolean hasDiskRoom(String building) {
-        return hosting.disks().haveRoom(members(building));
+        return hostedGroups.disks().haveRoom(members(building));
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.ReplicatedService;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.Retentions;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.Question;
@@ -45,7 +45,7 @@ final class ShardService implements ReplicatedService {
     private final Shard shard;
     private final SharedHistory history;
     private final BuildingRecords records;
-    private final Pulse pulse;
+    private final ThreadWatchdog threadWatchdog;
     private final boolean hasOwnThread;
     private final SiteRevocations revocations;
     private final Loop loop;
@@ -64,7 +64,7 @@ final class ShardService implements ReplicatedService {
             Executor background,
             SiteRevocations revocations) {
         this.revocations = revocations;
-        pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
+        threadWatchdog = new ThreadWatchdog(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         hasOwnThread = leadersLoop != null;
         this.history = history;
         this.records = records;
@@ -85,8 +85,9 @@ final class ShardService implements ReplicatedService {
         if (question.hasRunningPlan()) {
             BuildingPlan plan = shard.installedPlan();
             background.execute(() -> {
-                Result packed =
-                        Result.newBuilder().setRunningPlan(Packing.pack(plan)).build();
+                Result packed = Result.newBuilder()
+                        .setRunningPlan(Compression.pack(plan))
+                        .build();
                 loop.execute(() -> result.accept(packed));
             });
             return;
@@ -175,7 +176,7 @@ final class ShardService implements ReplicatedService {
             return;
         }
         background.execute(() -> {
-            BuildingPlan plan = Packing.plan(stored);
+            BuildingPlan plan = Compression.plan(stored);
             Predicate<String> droppable =
                     stored.hasDroppable() ? Set.copyOf(stored.getDroppable().getBagsList())::contains : bag -> true;
             loop.execute(() -> {
@@ -210,12 +211,12 @@ final class ShardService implements ReplicatedService {
 
     @Override
     public void probe() {
-        pulse.probe();
+        threadWatchdog.probe();
     }
 
     @Override
     public boolean isHung() {
-        return pulse.hasStopped();
+        return threadWatchdog.hasStopped();
     }
 
     @Override

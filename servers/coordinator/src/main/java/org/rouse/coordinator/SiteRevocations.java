@@ -30,11 +30,11 @@ import org.rouse.site.Place;
 final class SiteRevocations {
     private static final long LOOK_EVERY_US = 1_000_000;
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final Map<Long, BarredToken> barred = new ConcurrentHashMap<>();
 
-    SiteRevocations(Hosting hosting) {
-        this.hosting = hosting;
+    SiteRevocations(HostedGroups hostedGroups) {
+        this.hostedGroups = hostedGroups;
     }
 
     /** Any thread may call it. */
@@ -49,14 +49,14 @@ final class SiteRevocations {
 
     /** It always fails, since the rest of the cluster has yet to hear. The failure says where the revocation holds. */
     CompletableFuture<Void> revoke(String name, Predicate<String> hashes, String by, String why, Warrant asker) {
-        Directory directory = hosting.directory();
+        Directory directory = hostedGroups.directory();
         List<StoredToken> others = directory.getTokensList().stream()
                 .filter(token -> !token.getName().equals(name) && !bars(token.getHash()))
                 .toList();
         List<StoredToken> targets = directory.getTokensList().stream()
                 .filter(token -> token.getName().equals(name) && hashes.test(token.getHash()))
                 .toList();
-        String here = Place.describe(hosting.reach().ownSite());
+        String here = Place.describe(hostedGroups.reach().ownSite());
         List<String> buildings = ownBuildings();
         if (targets.isEmpty() || buildings.isEmpty()) {
             return CompletableFuture.failedFuture(new OutOfReachException("nothing was changed: " + here
@@ -93,14 +93,14 @@ final class SiteRevocations {
 
     /** Runs on the node's first loop, for good. */
     void watch() {
-        if (hosting.isAlone()) {
+        if (hostedGroups.isAlone()) {
             ownBuildings().stream().findFirst().ifPresent(building -> {
                 var unused = ask(building, ShardRequest.newBuilder().setBar(TokenRoll.getDefaultInstance()));
             });
         } else if (!barred.isEmpty()) {
-            hosting.directory().getTokensList().forEach(this::reportIfBarred);
+            hostedGroups.directory().getTokensList().forEach(this::reportIfBarred);
         }
-        hosting.loop().after(LOOK_EVERY_US, this::watch);
+        hostedGroups.loop().after(LOOK_EVERY_US, this::watch);
     }
 
     /** It asks with the barred token's own warrant, so it cannot hit a later token of that name. */
@@ -108,7 +108,7 @@ final class SiteRevocations {
         BarredToken known = barred.get(Tokens.shortened(token.getHash()));
         if (known != null) {
             CatalogRequest.Builder request = CatalogRequest.newBuilder()
-                    .setId(hosting.randomId())
+                    .setId(hostedGroups.randomId())
                     .setBy(known.getBy())
                     .setWhy(known.getWhy())
                     .setWarrant(known.getWarrant());
@@ -117,7 +117,7 @@ final class SiteRevocations {
             } else {
                 request.setRevokeToken(token.getName());
             }
-            hosting.call(
+            hostedGroups.call(
                     Directories.CATALOG,
                     Question.newBuilder().setCatalog(request).build(),
                     result -> {});
@@ -126,7 +126,7 @@ final class SiteRevocations {
 
     private CompletableFuture<ShardReply> ask(String building, ShardRequest.Builder request) {
         CompletableFuture<ShardReply> reply = new CompletableFuture<>();
-        hosting.call(building, Question.newBuilder().setShard(request).build(), result -> {
+        hostedGroups.call(building, Question.newBuilder().setShard(request).build(), result -> {
             learn(result.getShard().getBarred().getBarredList());
             reply.complete(result.getShard());
         });
@@ -135,9 +135,9 @@ final class SiteRevocations {
 
     /** A building that is moving counts where it can be reached. */
     private List<String> ownBuildings() {
-        return hosting.directory().getShardsList().stream()
+        return hostedGroups.directory().getShardsList().stream()
                 .map(Placement::getGroup)
-                .filter(building -> hosting.siteHiding(building) == null)
+                .filter(building -> hostedGroups.siteHiding(building) == null)
                 .toList();
     }
 }

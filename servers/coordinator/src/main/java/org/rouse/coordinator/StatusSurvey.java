@@ -31,33 +31,33 @@ final class StatusSurvey {
             .setShard(ShardRequest.newBuilder().setStatus(true))
             .build();
 
-    private final Hosting hosting;
+    private final HostedGroups hostedGroups;
     private final Directory directory;
     private final CompletableFuture<ClusterStatus> done;
     private final long dueUs;
     private final Map<String, ClusterStatus.Building> buildings = new TreeMap<>();
 
-    private StatusSurvey(Hosting hosting, CompletableFuture<ClusterStatus> done) {
-        this.hosting = hosting;
-        this.directory = hosting.directory();
+    private StatusSurvey(HostedGroups hostedGroups, CompletableFuture<ClusterStatus> done) {
+        this.hostedGroups = hostedGroups;
+        this.directory = hostedGroups.directory();
         this.done = done;
-        dueUs = hosting.loop().nowUs() + LIMIT_US;
+        dueUs = hostedGroups.loop().nowUs() + LIMIT_US;
     }
 
-    static CompletableFuture<ClusterStatus> take(Hosting hosting) {
+    static CompletableFuture<ClusterStatus> take(HostedGroups hostedGroups) {
         CompletableFuture<ClusterStatus> done = new CompletableFuture<>();
-        hosting.loop().execute(() -> new StatusSurvey(hosting, done).ask());
+        hostedGroups.loop().execute(() -> new StatusSurvey(hostedGroups, done).ask());
         return done;
     }
 
     private void ask() {
         for (Placement shard : directory.getShardsList()) {
             String building = shard.getGroup();
-            Group group = hosting.group(building);
+            Group group = hostedGroups.group(building);
             if (group == null) {
                 throw new IllegalStateException("the directory does not place " + building);
             }
-            group.call(STATUS, LIMIT_US, result -> hosting.loop().execute(() -> answered(group, result)));
+            group.call(STATUS, LIMIT_US, result -> hostedGroups.loop().execute(() -> answered(group, result)));
         }
         finishIfAllAnswered();
     }
@@ -65,7 +65,7 @@ final class StatusSurvey {
     private void answered(Group group, Result result) {
         ShardReply reply = CoordinatorNode.shardReply(result);
         // A building that is to leave a site which is out of reach is still there.
-        String hiding = hosting.siteHiding(group.name());
+        String hiding = hostedGroups.siteHiding(group.name());
         buildings.put(
                 group.name(),
                 new ClusterStatus.Building(
@@ -81,11 +81,11 @@ final class StatusSurvey {
 
     /** A leader of release 0.3.0 does not raise them, not even the one that says that it is still there. */
     private ShardStatus withClusterAlarms(ShardStatus status) {
-        if (hosting.clusterVersion() >= RaisedAlarms.LIVES_VERSION) {
+        if (hostedGroups.clusterVersion() >= RaisedAlarms.LIVES_VERSION) {
             return status;
         }
         ShardStatus.Builder whole = status.toBuilder();
-        hosting.alarms().ofTheCluster(status.getBuilding()).stream()
+        hostedGroups.alarms().ofTheCluster(status.getBuilding()).stream()
                 .filter(own -> status.getAlarmsList().stream()
                         .noneMatch(told -> told.getKind().equals(own.getKind())
                                 && told.getSubject().equals(own.getSubject())))
@@ -97,19 +97,19 @@ final class StatusSurvey {
         if (buildings.size() < directory.getShardsCount()) {
             return;
         }
-        if (!hosting.directory().getBuildingsList().equals(directory.getBuildingsList())) {
-            new StatusSurvey(hosting, done).ask();
+        if (!hostedGroups.directory().getBuildingsList().equals(directory.getBuildingsList())) {
+            new StatusSurvey(hostedGroups, done).ask();
             return;
         }
-        Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
+        Redundancy redundancy = new Redundancy(directory, hostedGroups::heartbeat);
         // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
         // So is a newer directory that is on its way.
         boolean isAboutToChange = redundancy.mayBeChangingLeader()
-                || (!hosting.doubts().isCutOff()
-                        && !hosting.isAlone()
-                        && hosting.doubts().mayLackBuildings());
-        if (isAboutToChange && hosting.loop().nowUs() < dueUs) {
-            hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
+                || (!hostedGroups.doubts().isCutOff()
+                        && !hostedGroups.isAlone()
+                        && hostedGroups.doubts().mayLackBuildings());
+        if (isAboutToChange && hostedGroups.loop().nowUs() < dueUs) {
+            hostedGroups.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;
         }
         List<String> former = Directories.formerBuildings(directory);
@@ -117,7 +117,7 @@ final class StatusSurvey {
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             String node = seat.getNode();
-            if (node.equals(hosting.self()) && Directories.hasLeft(directory, node)) {
+            if (node.equals(hostedGroups.self()) && Directories.hasLeft(directory, node)) {
                 continue;
             }
             long replicas = buildings.values().stream()
@@ -127,7 +127,7 @@ final class StatusSurvey {
                     .filter(building -> building.status() != null
                             && building.status().getLeader().equals(node))
                     .count();
-            Heartbeat beat = hosting.heartbeat(node);
+            Heartbeat beat = hostedGroups.heartbeat(node);
             nodes.add(new ClusterStatus.Node(
                     node,
                     Places.of(seat),
@@ -137,12 +137,14 @@ final class StatusSurvey {
                     (int) leads,
                     beat != null
                             ? beat.getApiUrl()
-                            : hosting.doubts().isCutOff() ? hosting.peers().lastApiUrl(node) : "",
+                            : hostedGroups.doubts().isCutOff()
+                                    ? hostedGroups.peers().lastApiUrl(node)
+                                    : "",
                     beat == null ? "" : beat.getRelease()));
         }
         done.complete(new ClusterStatus(
                 directory.getSiteVersion(),
-                hosting.clusterVersion(),
+                hostedGroups.clusterVersion(),
                 catalogLeader(),
                 nodes,
                 List.copyOf(buildings.values()),
@@ -156,7 +158,7 @@ final class StatusSurvey {
     }
 
     private ClusterStatus.Margin margin(Redundancy redundancy) {
-        boolean canConnect = !hosting.alarms().hasAnExpiredCoordinator();
+        boolean canConnect = !hostedGroups.alarms().hasAnExpiredCoordinator();
         return new ClusterStatus.Margin(
                 directory.getCatalog().getWantedCount(),
                 redundancy.failuresToSpare(),
@@ -175,7 +177,7 @@ final class StatusSurvey {
                         .computeIfAbsent(Places.of(seat), room -> new ArrayList<>())
                         .add(seat.getNode()));
         Set<String> heard = directory.getCoordinatorsList().stream()
-                .filter(seat -> hosting.heartbeat(seat.getNode()) != null)
+                .filter(seat -> hostedGroups.heartbeat(seat.getNode()) != null)
                 .map(seat -> Places.of(seat).site())
                 .collect(Collectors.toSet());
         List<ClusterStatus.Room> rooms = new ArrayList<>();
@@ -192,9 +194,9 @@ final class StatusSurvey {
     }
 
     private @Nullable String catalogLeader() {
-        Group catalog = hosting.group(Directories.CATALOG);
+        Group catalog = hostedGroups.group(Directories.CATALOG);
         String leader = catalog == null ? null : catalog.leader();
-        Heartbeat beat = leader == null ? null : hosting.heartbeat(leader);
+        Heartbeat beat = leader == null ? null : hostedGroups.heartbeat(leader);
         boolean leads = beat != null
                 && beat.getLeadsList().stream().anyMatch(lead -> lead.getGroup().equals(Directories.CATALOG));
         return leads ? leader : null;

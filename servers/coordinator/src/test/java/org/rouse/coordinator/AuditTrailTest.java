@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -117,7 +117,7 @@ class AuditTrailTest {
         node.request("b1", ShardRequest.newBuilder().setSubmit(submit).build(), reply::complete);
         assertThat(cluster.await(reply).getAnswer().getDecision().getWhy()).isEqualTo("work order 7");
 
-        cluster.await(new Repairs(node).pause(List.of("b1"), "bo", "a drill"));
+        cluster.await(new RecoveryOrders(node).pause(List.of("b1"), "bo", "a drill"));
         cluster.await(node.createToken(new TokenGrant("door", TokenGrant.Role.VIEWER, false), "its secret", "bo"));
         Recall newest = Recall.newBuilder().setLimit(1).build();
         assertThat(List.of(

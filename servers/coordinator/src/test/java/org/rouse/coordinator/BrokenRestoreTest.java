@@ -7,8 +7,8 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.rouse.coordinator.mending.Backups;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.site.SiteFiles;
@@ -26,7 +26,7 @@ class BrokenRestoreTest {
         site.waitS(5);
 
         breakOff(rest(backup));
-        site.cluster.await(new Repairs(site.cluster.node(1)).pause(List.of("b1"), "ann", "once more"));
+        site.cluster.await(new RecoveryOrders(site.cluster.node(1)).pause(List.of("b1"), "ann", "once more"));
         site.restart(1);
 
         assertThatThrownBy(() -> site.resume(1, "b1")).hasMessageContaining("only a part of a backup");

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
@@ -264,7 +264,7 @@ class ClusterTest {
         assertThat(cluster.await(cluster.submit(1, "b1", "early", "put b1/notes (1)"))
                         .getUnavailable())
                 .contains("recovery was forced");
-        Repairs repairs = new Repairs(cluster.node(1));
+        RecoveryOrders repairs = new RecoveryOrders(cluster.node(1));
         cluster.await(repairs.compare(List.of("b1"), true))
                 .forEach((building, found) ->
                         cluster.await(repairs.resume(building, found.getPause().getEpoch(), "admin")));

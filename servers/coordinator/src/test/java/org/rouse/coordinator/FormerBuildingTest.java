@@ -9,9 +9,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.mending.BackupReader;
-import org.rouse.coordinator.mending.BackupWriter;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.coordinator.recovery.BackupWriter;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
@@ -82,7 +82,8 @@ class FormerBuildingTest {
         site.force(3);
         site.waitS(2);
 
-        Map<String, Mended> all = site.cluster.await(new Repairs(site.cluster.node(3)).compareAll(List.of("b1"), true));
+        Map<String, Mended> all =
+                site.cluster.await(new RecoveryOrders(site.cluster.node(3)).compareAll(List.of("b1"), true));
 
         assertThat(all).containsOnlyKeys("b1", "east");
         assertThat(all.values()).allMatch(Mended::hasPause);

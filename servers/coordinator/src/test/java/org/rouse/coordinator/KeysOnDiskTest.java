@@ -19,7 +19,7 @@ import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /**
@@ -27,7 +27,7 @@ import org.rouse.replication.disk.simulated.SimulatedDisk;
  * Run more seeds with {@code -Drouse.keys.seeds=N}.
  */
 class KeysOnDiskTest {
-    private static final Sizes SMALL = new Sizes(1 << 10, 8 << 10, 200_000, 8 << 10);
+    private static final LogSizes SMALL = new LogSizes(1 << 10, 8 << 10, 200_000, 8 << 10);
     /** Two keys that the index cannot tell apart. */
     private static final List<String> TWINS = List.of("twin-33680", "twin-182242");
 
@@ -217,7 +217,7 @@ class KeysOnDiskTest {
 
     private static TestOperator withSmallSizes(TestCluster cluster, Release last) {
         TestOperator operator = new TestOperator(cluster, 1);
-        cluster.sizes = SMALL;
+        cluster.logSizes = SMALL;
         operator.kill(1, 2, 3);
         operator.start(1, 2);
         cluster.start(3, last);

@@ -100,7 +100,7 @@ class LastingAuditTest {
     @Test
     void aNewClusterGetsTheAuditOfTheCatalogAndOfAFormerBuildingOnceHoweverOftenItIsRestored() {
         site.commit(1, "b2", "before the rename");
-        cluster.await(cluster.node(1).apply(Sites.of(1, ""), "ann", "", 0, List.of(), Consent.ALL));
+        cluster.await(cluster.node(1).apply(Sites.of(1, ""), "ann", "", 0, List.of(), EditWaivers.ALL));
         site.waitS(1_300);
         List<BackupPiece> backup = site.backUp(1);
         cluster.startAgainFrom(TestCluster.ADMIN_SECRET);

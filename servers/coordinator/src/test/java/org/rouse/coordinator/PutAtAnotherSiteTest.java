@@ -84,7 +84,7 @@ class PutAtAnotherSiteTest {
     void putsStillArriveAfterTheirBuildingHasLeftTheSite() {
         cluster.loses = "shard/b1"::equals;
         send(0, 3);
-        cluster.await(cluster.node(1).apply(Sites.of(2, ""), "ann", "a test", 0, List.of(), Consent.ALL));
+        cluster.await(cluster.node(1).apply(Sites.of(2, ""), "ann", "a test", 0, List.of(), EditWaivers.ALL));
         operator.waitS(20);
         cluster.loses = mailbox -> false;
         operator.waitS(3);

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.mending.Backups;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Outcome;
@@ -52,7 +52,7 @@ class RevocationTest {
                 .isTrue();
         assertRevoked(leaver.createToken(HEIR, "another", "leaver"));
         assertRevoked(leaver.apply(Sites.of(2, ""), "leaver", ""));
-        assertRevoked(new Repairs(leaver).pause(List.of("b2"), "leaver", "mischief"));
+        assertRevoked(new RecoveryOrders(leaver).pause(List.of("b2"), "leaver", "mischief"));
     }
 
     @Test

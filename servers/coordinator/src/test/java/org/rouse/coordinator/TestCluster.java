@@ -28,7 +28,7 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.site.Place;
 
@@ -72,7 +72,7 @@ final class TestCluster {
     final Map<String, Instant> certificateExpiries = new HashMap<>();
 
     /** For the nodes that start from now on. */
-    Sizes sizes = Sizes.DEFAULT;
+    LogSizes logSizes = LogSizes.DEFAULT;
 
     long heapBytes = Long.MAX_VALUE;
     /** How long a node's work in the background waits. */
@@ -216,7 +216,7 @@ final class TestCluster {
                                 settings.founders(),
                                 settings.replicas(),
                                 settings.firstTokenHash(),
-                                sizes,
+                                logSizes,
                                 release,
                                 listsTheFirst,
                                 Map.copyOf(places)),

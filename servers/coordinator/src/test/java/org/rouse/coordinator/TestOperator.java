@@ -9,8 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.rouse.coordinator.mending.Backups;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Backup;
@@ -21,7 +21,7 @@ import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.site.SiteFiles;
 
 /** What an operator does to a {@link TestCluster}, and sees of it. */
@@ -83,7 +83,7 @@ final class TestOperator {
     }
 
     void resume(int via, String building) {
-        Repairs repairs = new Repairs(cluster.node(via));
+        RecoveryOrders repairs = new RecoveryOrders(cluster.node(via));
         cluster.await(repairs.compare(List.of(building), true))
                 .forEach((name, found) ->
                         cluster.await(repairs.resume(name, found.getPause().getEpoch(), "admin")));
@@ -111,7 +111,7 @@ final class TestOperator {
 
     /** Starts each again, in turn, with snapshots and log files so small that a short test meets them. */
     void restartWithSmallSizes(int... nodes) {
-        cluster.sizes = new Sizes(4 << 10, 16 << 10, 200_000, 8 << 10);
+        cluster.logSizes = new LogSizes(4 << 10, 16 << 10, 200_000, 8 << 10);
         for (int node : nodes) {
             restart(node);
         }

@@ -29,7 +29,7 @@ import org.rouse.network.TlsTransport;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.mesh.Mesh;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.shard.warmup.WarmUp;
@@ -86,7 +86,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 founders,
                 settings.replicas(),
                 credentials.firstTokenHash(),
-                Sizes.DEFAULT,
+                LogSizes.DEFAULT,
                 Release.CURRENT,
                 settings.coordinators().containsKey(founders.get(0)),
                 settings.places());

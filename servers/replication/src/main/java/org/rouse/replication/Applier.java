@@ -16,12 +16,12 @@ import org.rouse.replication.store.Snapshot;
 final class Applier {
     private static final int HEAP_BYTES_PER_ENTRY = 120;
 
-    private final Sizes sizes;
+    private final LogSizes logSizes;
     private final Executor background;
     private final double stagger;
     private final ReplayingMachine machine;
     private final GroupStore store;
-    private final Boot boot;
+    private final MemberIncarnation boot;
     private final TreeMap<String, Rejoined> rejoined = new TreeMap<>();
     private ByteString fragments = ByteString.EMPTY;
     private long fence;
@@ -32,11 +32,11 @@ final class Applier {
     private boolean overridden;
     private boolean closed;
 
-    Applier(Seat seat, ReplayingMachine machine, GroupStore store, Boot boot) {
-        sizes = seat.sizes();
-        background = seat.aides().background();
+    Applier(MemberContext memberContext, ReplayingMachine machine, GroupStore store, MemberIncarnation boot) {
+        logSizes = memberContext.logSizes();
+        background = memberContext.memberServices().background();
         // Members would otherwise all snapshot at the same entry, leaving no quorum with a quiet disk.
-        stagger = seat.random().nextDouble(1, 1.25);
+        stagger = memberContext.random().nextDouble(1, 1.25);
         this.machine = machine;
         this.store = store;
         this.boot = boot;
@@ -61,10 +61,10 @@ final class Applier {
             fence = Math.max(fence, entry.getFence());
         }
         bytesSinceSnapshot += weight(entry);
-        long least = sizes.snapshotAfterBytes();
+        long least = logSizes.snapshotAfterBytes();
         long dueBytes = machine.isBehind() ? 8 * least : Math.max(least / 8, Math.min(8 * least, 2 * snapshotBytes));
         // At the multiples MicroRaft would otherwise take a snapshot of its own, and wait for the disk.
-        if (bytesSinceSnapshot >= stagger * dueBytes || index % sizes.snapshotEveryEntries() == 0) {
+        if (bytesSinceSnapshot >= stagger * dueBytes || index % logSizes.snapshotEveryEntries() == 0) {
             compact(raft, index);
         }
     }
@@ -94,7 +94,7 @@ final class Applier {
             chunks.add(unfinished);
             MachineImage image = captured.get();
             chunks.addAll(image.chunks());
-            return Snapshot.of(header, chunks, image.files(), sizes.pieceBytes());
+            return Snapshot.of(header, chunks, image.files(), logSizes.pieceBytes());
         };
     }
 
@@ -136,10 +136,10 @@ final class Applier {
 
     /** A short tail stays in memory, so that a member a little behind does not need the snapshot. */
     private long tailStart(Raft raft, long snapshotIndex) {
-        long lowest = Math.max(raft.firstIndex(), snapshotIndex + 1 - sizes.snapshotEveryEntries() / 10);
+        long lowest = Math.max(raft.firstIndex(), snapshotIndex + 1 - logSizes.snapshotEveryEntries() / 10);
         long start = snapshotIndex + 1;
         long bytes = 0;
-        while (start > lowest && bytes < sizes.snapshotAfterBytes() / 2) {
+        while (start > lowest && bytes < logSizes.snapshotAfterBytes() / 2) {
             bytes += weight(raft.entry(--start));
         }
         return start;

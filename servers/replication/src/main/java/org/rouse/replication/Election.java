@@ -46,8 +46,8 @@ final class Election {
     private static final int MAX_DOUBLINGS = 4;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Seat seat;
-    private final Boot boot;
+    private final MemberContext memberContext;
+    private final MemberIncarnation boot;
     private final Raft raft;
     private final GroupStore store;
     private final MemberSender outbox;
@@ -94,22 +94,22 @@ final class Election {
         this.outbox = outbox;
         this.store = store;
         this.winner = winner;
-        seat = outbox.seat();
+        memberContext = outbox.memberContext();
         boot = outbox.boot();
         raft = outbox.raft();
-        patience = new RaftTimeouts(seat, raft, store);
+        patience = new RaftTimeouts(memberContext, raft, store);
         lastLedTerm = raft.term();
-        if (seat.initial().getVotersCount() == 1 || raft.voters().size() == 1) {
-            dueUs = seat.nowUs() + LONE_LISTEN_US;
+        if (memberContext.initial().getVotersCount() == 1 || raft.voters().size() == 1) {
+            dueUs = memberContext.nowUs() + LONE_LISTEN_US;
         } else if (isFirstFounder()) {
-            dueUs = seat.nowUs();
+            dueUs = memberContext.nowUs();
         } else {
             waitFor(patience.silenceUs());
         }
     }
 
     void leaderIsAlive() {
-        leaderWasAlive(seat.nowUs());
+        leaderWasAlive(memberContext.nowUs());
     }
 
     void leaderWasAlive(long atUs) {
@@ -140,9 +140,9 @@ final class Election {
             dueUs = Math.min(dueUs, beforeUs);
         }
         forsakeLeaderIfGone();
-        if (seat.nowUs() < dueUs || isLoyal() || !store.isSynced()) {
+        if (memberContext.nowUs() < dueUs || isLoyal() || !store.isSynced()) {
             // A recovery needs every answer of two rounds, so one lost message must not cost it a whole term.
-            if (ask != null && askedUs <= seat.nowUs() - patience.askAgainUs()) {
+            if (ask != null && askedUs <= memberContext.nowUs() - patience.askAgainUs()) {
                 askTheSilent(ask);
             }
             return;
@@ -156,13 +156,13 @@ final class Election {
         } else if (!isFirstFounder()) {
             waitFor(patience.silenceUs());
         }
-        if (raft.voters().contains(seat.self()) && againstStanding().isEmpty()) {
+        if (raft.voters().contains(memberContext.self()) && againstStanding().isEmpty()) {
             begin(VoteAsk.newBuilder().setTrial(true).setTerm(raft.term() + 1));
         }
     }
 
     void takeOver(Position leadersLast) {
-        if (leadersLast.equals(raft.last()) && raft.voters().contains(seat.self())) {
+        if (leadersLast.equals(raft.last()) && raft.voters().contains(memberContext.self())) {
             stand(true);
         }
     }
@@ -185,7 +185,7 @@ final class Election {
         boolean founding = theirs.getLast().getIndex() == 0;
         boolean granted = (theirs.getInvited() || !isLoyal())
                 && (!founding
-                        || (raft.voters().contains(seat.self())
+                        || (raft.voters().contains(memberContext.self())
                                 && againstStanding().isEmpty()))
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
@@ -193,11 +193,11 @@ final class Election {
         } else if (theirs.getTrial() && isLoyal()) {
             tooSoon = new Refusal(candidate, message);
         } else if (theirs.getTrial() && hasYetToCompareLogs() && !message.getRejoined()) {
-            dueUs = seat.nowUs();
+            dueUs = memberContext.nowUs();
         } else if (granted && ask == null && !gaveWay) {
             // Only once, or a member that cannot hear the answers would keep all others from standing.
             gaveWay = true;
-            dueUs = Math.max(dueUs, seat.nowUs() + patience.trialUs() + patience.headStartUs());
+            dueUs = Math.max(dueUs, memberContext.nowUs() + patience.trialUs() + patience.headStartUs());
         }
         heardOfLog(candidate, theirs.getLast());
         Envelope.Builder answer = Envelope.newBuilder()
@@ -221,7 +221,7 @@ final class Election {
 
     void answered(String voter, Envelope message) {
         VoteAnswer answer = message.getVoteAnswer();
-        answeredUs.put(voter, seat.nowUs());
+        answeredUs.put(voter, memberContext.nowUs());
         if (ask != null && answer.getTrial() == ask.getTrial() && answer.getTerm() == ask.getTerm()) {
             answerers.add(voter);
         }
@@ -243,11 +243,11 @@ final class Election {
     String obstacle() {
         List<String> voters = raft.voters();
         List<String> silent = voters.stream()
-                .filter(voter -> !voter.equals(seat.self()))
-                .filter(voter ->
-                        answeredUs.getOrDefault(voter, Long.MIN_VALUE) < seat.nowUs() - 4 * patience.silenceUs())
+                .filter(voter -> !voter.equals(memberContext.self()))
+                .filter(voter -> answeredUs.getOrDefault(voter, Long.MIN_VALUE)
+                        < memberContext.nowUs() - 4 * patience.silenceUs())
                 .toList();
-        if (!voters.contains(seat.self())) {
+        if (!voters.contains(memberContext.self())) {
             return "waiting to hear from the leader of " + String.join(", ", voters);
         }
         String against = againstStanding();
@@ -265,23 +265,23 @@ final class Election {
 
     private String againstStanding() {
         if (raft.lastIndex() == 0) {
-            return seat.outlook().againstFounding();
+            return memberContext.hostKnowledge().againstFounding();
         }
-        return raft.voters().size() == 1 ? seat.outlook().againstLeadingAlone(raft.epoch() > 0) : "";
+        return raft.voters().size() == 1 ? memberContext.hostKnowledge().againstLeadingAlone(raft.epoch() > 0) : "";
     }
 
     /** Its links may have got worse since the leader was last heard, so this is judged afresh. */
     private boolean isLoyal() {
-        return raft.leader() != null && seat.nowUs() - leaderHeardUs < patience.loyalUs();
+        return raft.leader() != null && memberContext.nowUs() - leaderHeardUs < patience.loyalUs();
     }
 
     /** If its whole node is gone or silent, there is no more to wait out. Whoever asks first is let go first. */
     private void forsakeLeaderIfGone() {
         String leader = raft.leader();
-        boolean gone = leader != null && seat.transport().isGone(leader);
-        if (gone || (leader != null && seat.transport().isSilent(leader))) {
+        boolean gone = leader != null && memberContext.transport().isGone(leader);
+        if (gone || (leader != null && memberContext.transport().isSilent(leader))) {
             // A trial is refused by those who have yet to notice a silence.
-            dueUs = seat.nowUs() + (gone ? turnUs(NOTICING_A_DEATH_US) : AGREEING_US + turnUs(NOTICING_US));
+            dueUs = memberContext.nowUs() + (gone ? turnUs(NOTICING_A_DEATH_US) : AGREEING_US + turnUs(NOTICING_US));
             raft.forsakeLeader();
             // Whoever noticed first would otherwise wait out a whole trial, and the others would wait for it.
             Refusal regretted = tooSoon;
@@ -301,10 +301,10 @@ final class Election {
         String leader = raft.leader();
         int followers = Math.max(1, voters.size() - 1);
         int behindLeader = Math.floorMod(
-                voters.indexOf(seat.self()) - (leader == null ? 0 : voters.indexOf(leader)), followers + 1);
+                voters.indexOf(memberContext.self()) - (leader == null ? 0 : voters.indexOf(leader)), followers + 1);
         long stepUs = Math.max(leastStepUs, patience.headStartUs());
-        return Math.floorMod(behindLeader + seat.group().hashCode(), followers) * stepUs
-                + (seat.aides().reluctant().getAsBoolean() ? followers * stepUs : 0);
+        return Math.floorMod(behindLeader + memberContext.group().hashCode(), followers) * stepUs
+                + (memberContext.memberServices().reluctant().getAsBoolean() ? followers * stepUs : 0);
     }
 
     private void stand(boolean invited) {
@@ -329,15 +329,15 @@ final class Election {
             if (!begun.getTrial()) {
                 waitFor(patience.candidacyUs());
             }
-            grants.put(seat.self(), new Grant(boot.nonce(), boot.hasRejoined()));
+            grants.put(memberContext.self(), new Grant(boot.nonce(), boot.hasRejoined()));
             tally(begun);
         });
     }
 
     private void askTheSilent(VoteAsk current) {
-        askedUs = seat.nowUs();
+        askedUs = memberContext.nowUs();
         for (String voter : raft.voters()) {
-            if (!voter.equals(seat.self()) && !answerers.contains(voter)) {
+            if (!voter.equals(memberContext.self()) && !answerers.contains(voter)) {
                 outbox.send(voter, Envelope.newBuilder().setVoteAsk(current));
             }
         }
@@ -383,49 +383,50 @@ final class Election {
         List<String> voters = raft.voters();
         // A first founder's head start is soon lost among a thousand foundings.
         int first = raft.lastIndex() == 0 && patience.lagUs() > 0
-                ? voters.indexOf(seat.initial().getVoters(0))
+                ? voters.indexOf(memberContext.initial().getVoters(0))
                 : voters.indexOf(preferredLeader());
         ToIntFunction<String> rank = voter -> Math.floorMod(voters.indexOf(voter) - first, voters.size());
         return !deferred
                 && first >= 0
-                && level.stream().anyMatch(other -> rank.applyAsInt(other) < rank.applyAsInt(seat.self()));
+                && level.stream().anyMatch(other -> rank.applyAsInt(other) < rank.applyAsInt(memberContext.self()));
     }
 
     /** The preferred leader, if that is another member, whose node is up. */
     private @Nullable String heir() {
         String preferred = preferredLeader();
-        return (answeredUs.containsKey(preferred) || seat.sentry().tokenOf(preferred) != 0)
-                        && !seat.sentry().isLost(preferred)
+        return (answeredUs.containsKey(preferred)
+                                || memberContext.failureDetector().tokenOf(preferred) != 0)
+                        && !memberContext.failureDetector().isLost(preferred)
                         && raft.voters().contains(preferred)
-                        && !preferred.equals(seat.self())
+                        && !preferred.equals(memberContext.self())
                 ? preferred
                 : null;
     }
 
     /** At a founding, the first founder has a head start instead. */
     private String preferredLeader() {
-        return raft.lastIndex() == 0 ? "" : seat.outlook().preferredLeader();
+        return raft.lastIndex() == 0 ? "" : memberContext.hostKnowledge().preferredLeader();
     }
 
     private boolean graceIsOver() {
-        recoverableSinceUs = Math.min(recoverableSinceUs, seat.nowUs());
-        if (quorateUs < seat.nowUs() - VETO_US) {
-            quorateSinceUs = seat.nowUs();
+        recoverableSinceUs = Math.min(recoverableSinceUs, memberContext.nowUs());
+        if (quorateUs < memberContext.nowUs() - VETO_US) {
+            quorateSinceUs = memberContext.nowUs();
         }
-        quorateUs = seat.nowUs();
-        return seat.nowUs() - recoverableSinceUs >= GRACE_US + patience.lagUs()
+        quorateUs = memberContext.nowUs();
+        return memberContext.nowUs() - recoverableSinceUs >= GRACE_US + patience.lagUs()
                 || (raft.lastIndex() > 0 && quorateUs - quorateSinceUs >= VETO_US);
     }
 
     private boolean isFirstFounder() {
-        return seat.initial().getVoters(0).equals(seat.self());
+        return memberContext.initial().getVoters(0).equals(memberContext.self());
     }
 
     /** Each term without a leader, after two, doubles the wait, so that slow disks and links get their answers in. */
     private void waitFor(long leastUs) {
         waitedOutLagUs = patience.lagUs();
         int doublings = Math.max(0, Math.min(MAX_DOUBLINGS, raft.term() - lastLedTerm - 2));
-        dueUs = seat.nowUs()
-                + ((leastUs + seat.random().nextLong(JITTER_US + 2 * patience.headStartUs())) << doublings);
+        dueUs = memberContext.nowUs()
+                + ((leastUs + memberContext.random().nextLong(JITTER_US + 2 * patience.headStartUs())) << doublings);
     }
 }

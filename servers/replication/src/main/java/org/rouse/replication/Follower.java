@@ -72,7 +72,7 @@ final class Follower {
 
     void append(Append append) {
         if (append.getHurried()) {
-            outbox.seat().loop().hurry();
+            outbox.memberContext().loop().hurry();
         }
         boolean streams = continuesAStream(append);
         OptionalLong agreed = raft.accept(leader, term, append, streams ? raft.commitIndex() : append.getCommitIndex());
@@ -80,7 +80,7 @@ final class Follower {
             committedIndex = Math.min(append.getCommitIndex(), agreed.getAsLong());
             agreesUpTo(agreed.getAsLong());
             rest = mayRest(append) ? append.getRest() : null;
-            reportDue |= rest != null || outbox.seat().nowUs() - reportedUs >= REPORT_US;
+            reportDue |= rest != null || outbox.memberContext().nowUs() - reportedUs >= REPORT_US;
             return;
         }
         report(Progress.newBuilder()
@@ -91,7 +91,7 @@ final class Follower {
     }
 
     private boolean continuesAStream(Append append) {
-        long nowUs = outbox.seat().nowUs();
+        long nowUs = outbox.memberContext().nowUs();
         boolean continues = append.getEntriesCount() == 1
                 && append.getEntries(0).hasCommand()
                 && nowUs - appendedUs < STREAM_GAP_US
@@ -114,16 +114,17 @@ final class Follower {
      * @return when that node was last heard
      */
     long reviewRest(boolean disturbed) {
-        Sentry sentry = outbox.seat().sentry();
-        if (disturbed || (rest != null && sentry.tokenOf(leader) != rest.getToken())) {
+        FailureDetector failureDetector = outbox.memberContext().failureDetector();
+        if (disturbed || (rest != null && failureDetector.tokenOf(leader) != rest.getToken())) {
             rest = null;
         }
-        return Math.max(reportedUs, sentry.heardUs(leader));
+        return Math.max(reportedUs, failureDetector.heardUs(leader));
     }
 
     private boolean mayRest(Append append) {
         return append.hasRest()
-                && append.getRest().getToken() == outbox.seat().sentry().tokenOf(leader)
+                && append.getRest().getToken()
+                        == outbox.memberContext().failureDetector().tokenOf(leader)
                 && raft.commitIndex() == raft.lastIndex()
                 && outbox.boot().hasRejoined();
     }
@@ -174,9 +175,9 @@ final class Follower {
         if (raft.term() == term) {
             raft.commit(committedIndex);
         }
-        long nowUs = outbox.seat().nowUs();
+        long nowUs = outbox.memberContext().nowUs();
         if (raft.term() == term
-                && raft.voters().contains(outbox.seat().self())
+                && raft.voters().contains(outbox.memberContext().self())
                 && nowUs - Math.max(reportedUs, remindedUs) >= REPORT_US) {
             remindedUs = nowUs;
             outbox.send(leader, Envelope.newBuilder().setReminder(raft.last()));
@@ -207,9 +208,10 @@ final class Follower {
 
     private void report(Progress.Builder progress) {
         reportDue = false;
-        reportedUs = outbox.seat().nowUs();
+        reportedUs = outbox.memberContext().nowUs();
         if (rest != null) {
-            progress.setRest(rest.toBuilder().setToken(outbox.seat().sentry().ownToken()));
+            progress.setRest(rest.toBuilder()
+                    .setToken(outbox.memberContext().failureDetector().ownToken()));
         }
         if (raft.term() == term) {
             outbox.send(leader, Envelope.newBuilder().setProgress(progress.setDurableIndex(durableIndex)));

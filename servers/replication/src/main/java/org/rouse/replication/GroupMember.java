@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Standing;
+import org.rouse.replication.store.FatalErrorHandler;
 import org.rouse.replication.store.GroupStore;
-import org.rouse.replication.store.Halt;
 import org.rouse.replication.store.NodeLog;
 import org.rouse.replication.store.Snapshot;
 import org.rouse.replication.store.StoredLog;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * produced. The host's calls only leave work for the next step, so the machine may make them while it applies. A step
  * that throws halts the node: its state can no longer be trusted, and the other members carry on.
  *
- * <p>A member at rest has no tick. Any step starts it again, and the {@link Sentry} makes one when a node of the group changes.
+ * <p>A member at rest has no tick. Any step starts it again, and the {@link FailureDetector} makes one when a node of the group changes.
  */
 final class GroupMember implements Member {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
@@ -34,14 +34,14 @@ final class GroupMember implements Member {
     private static final long US_A_DATED_TERM = 30_000_000;
     private static final int MOST_DATED_TERMS = 1 << 25;
 
-    private final Seat seat;
+    private final MemberContext memberContext;
     private final ReplayingMachine machine;
-    private final Halt halt;
+    private final FatalErrorHandler halt;
     private final Runnable onStop;
     private final GroupStore store;
     private final Inbox inbox;
     private final StandIn standIn;
-    private Boot boot;
+    private MemberIncarnation boot;
     private Roles roles;
     private volatile MemberStatus status;
     private boolean inStep;
@@ -56,27 +56,39 @@ final class GroupMember implements Member {
     private MemberStatus ticked;
     private long complainAtUs;
 
-    GroupMember(Seat seat, Machine machine, ReplayTurns turns, NodeLog log, Halt halt, Runnable onStop) {
-        this.seat = seat;
-        this.machine = new ReplayingMachine(seat.loop(), machine, turns, this::later);
+    GroupMember(
+            MemberContext memberContext,
+            Machine machine,
+            ReplayTurns turns,
+            NodeLog log,
+            FatalErrorHandler halt,
+            Runnable onStop) {
+        this.memberContext = memberContext;
+        this.machine = new ReplayingMachine(memberContext.loop(), machine, turns, this::later);
         this.halt = halt;
         this.onStop = onStop;
         alert = () -> later(this::tick);
-        inbox = new Inbox(seat.group());
-        standIn = new StandIn(seat);
-        store = new GroupStore(seat.group(), log, this::later, seat::nowUs, () -> roles.filesInTransit());
-        boot = new Boot(seat);
+        inbox = new Inbox(memberContext.group());
+        standIn = new StandIn(memberContext);
+        store = new GroupStore(
+                memberContext.group(), log, this::later, memberContext::nowUs, () -> roles.filesInTransit());
+        boot = new MemberIncarnation(memberContext);
         StoredLog stored = store.open();
         roles = newRoles(stored);
         status = roles.status();
         ticked = status;
         later(() -> {
             roles.resume(stored.standing().getCommitIndex());
-            this.machine.diskIsRead(seat.outlook().isNeededAtOnce());
-            seat.transport().listen(seat.mailbox(), seat.loop(), (from, bytes) -> step(() -> receive(from, bytes)));
-            tickedUs = seat.nowUs();
+            this.machine.diskIsRead(memberContext.hostKnowledge().isNeededAtOnce());
+            memberContext
+                    .transport()
+                    .listen(
+                            memberContext.mailbox(),
+                            memberContext.loop(),
+                            (from, bytes) -> step(() -> receive(from, bytes)));
+            tickedUs = memberContext.nowUs();
             complainAtUs = tickedUs + COMPLAIN_US / 4;
-            tickAfter(seat.random().nextLong(TICK_US));
+            tickAfter(memberContext.random().nextLong(TICK_US));
         });
     }
 
@@ -158,7 +170,8 @@ final class GroupMember implements Member {
     @Override
     public void abdicate(String node) {
         // A timer does not queue behind the messages that have piled up.
-        seat.loop()
+        memberContext
+                .loop()
                 .after(
                         0,
                         () -> step(() -> {
@@ -171,7 +184,7 @@ final class GroupMember implements Member {
 
     @Override
     public void changeMembers(List<String> voters) {
-        ReplicaNode.checkMembers(seat.group(), voters);
+        ReplicaNode.checkMembers(memberContext.group(), voters);
         RaftLeader leader = roles.serving();
         if (leader != null && leader.want(List.copyOf(voters))) {
             later(() -> {});
@@ -217,13 +230,13 @@ final class GroupMember implements Member {
 
     private void end(boolean remove) {
         if (inStep) {
-            seat.loop().execute(() -> end(remove));
+            memberContext.loop().execute(() -> end(remove));
         } else if (!stopped) {
             stopped = true;
             standIn.dismiss();
-            seat.sentry().watch(alert, seat.loop(), List.of());
+            memberContext.failureDetector().watch(alert, memberContext.loop(), List.of());
             if (roles.raft().isLeader()) {
-                seat.sentry().renewToken();
+                memberContext.failureDetector().renewToken();
             }
             roles.close();
             machine.close();
@@ -245,7 +258,7 @@ final class GroupMember implements Member {
     }
 
     private void later(Runnable work) {
-        seat.loop().execute(() -> step(work));
+        memberContext.loop().execute(() -> step(work));
     }
 
     private void step(Runnable work) {
@@ -262,8 +275,9 @@ final class GroupMember implements Member {
                     status = roles.status();
                 }
             } catch (RuntimeException | Error failure) {
-                LOG.error("{} failed on {}.", seat.group(), seat.self(), failure);
-                halt.because("The group " + seat.group() + " cannot go on at " + seat.self() + ": " + failure
+                LOG.error("{} failed on {}.", memberContext.group(), memberContext.self(), failure);
+                halt.because("The group " + memberContext.group() + " cannot go on at " + memberContext.self() + ": "
+                        + failure
                         + ". This node has stopped. Keep its folder and its log for a report, and start it again.");
             } finally {
                 inStep = false;
@@ -276,7 +290,7 @@ final class GroupMember implements Member {
 
     /** A late tick judges nobody, since their messages may be queued behind it; the next one does, late or not. */
     private void tick() {
-        long nowUs = seat.nowUs();
+        long nowUs = memberContext.nowUs();
         stalled = !stalled && nowUs - tickedUs > STALL_US;
         tickedUs = nowUs;
         roles.tick(stalled);
@@ -292,7 +306,7 @@ final class GroupMember implements Member {
             complainAtUs = nowUs + COMPLAIN_US / 4;
         } else if (nowUs >= complainAtUs) {
             complainAtUs = nowUs + COMPLAIN_US;
-            LOG.warn("{} at {}: {}.", seat.group(), seat.self(), status.waitingFor());
+            LOG.warn("{} at {}: {}.", memberContext.group(), memberContext.self(), status.waitingFor());
         }
         // Rounded up to ticks, two members whose ticks coincide would split the vote again and again.
         long untilElectionUs = roles.electionDueUs() - nowUs;
@@ -303,7 +317,7 @@ final class GroupMember implements Member {
         List<String> others = roles.others();
         if (!others.equals(watched)) {
             watched = others;
-            seat.sentry().watch(alert, seat.loop(), others);
+            memberContext.failureDetector().watch(alert, memberContext.loop(), others);
         }
         if (roles.serving() != null
                 && !(status.ready().equals(ticked.ready()) && status.members().equals(ticked.members()))) {
@@ -314,7 +328,7 @@ final class GroupMember implements Member {
 
     private void wake() {
         resting = false;
-        tickedUs = seat.nowUs();
+        tickedUs = memberContext.nowUs();
         complainAtUs = tickedUs + COMPLAIN_US / 4;
         roles.wake();
         tickAfter(TICK_US);
@@ -324,8 +338,11 @@ final class GroupMember implements Member {
     private void tickAfter(long delayUs) {
         ticker.cancel();
         boolean hasSlack = delayUs == TICK_US
-                && roles.electionDueUs() - seat.nowUs() > seat.loop().longestPollUs(delayUs);
-        ticker = hasSlack ? seat.loop().poll(delayUs, alert) : seat.loop().after(delayUs, alert);
+                && roles.electionDueUs() - memberContext.nowUs()
+                        > memberContext.loop().longestPollUs(delayUs);
+        ticker = hasSlack
+                ? memberContext.loop().poll(delayUs, alert)
+                : memberContext.loop().after(delayUs, alert);
     }
 
     private void receive(String from, byte[] bytes) {
@@ -334,12 +351,15 @@ final class GroupMember implements Member {
             return;
         }
         if (message.getEpoch() > roles.raft().epoch()) {
-            LOG.warn("{}: an operator has forced recovery, so {} drops its log.", seat.group(), seat.self());
+            LOG.warn(
+                    "{}: an operator has forced recovery, so {} drops its log.",
+                    memberContext.group(),
+                    memberContext.self());
             Standing standing = Standing.newBuilder()
                     .setEpoch(message.getEpoch())
                     .setTerm(message.getEpoch())
                     .build();
-            boot = new Boot(seat);
+            boot = new MemberIncarnation(memberContext);
             restart(store.replace(standing, null, 0));
         }
         roles.receive(from, message);
@@ -348,9 +368,14 @@ final class GroupMember implements Member {
     /** The new epoch's log starts with a snapshot, so every other member's machine is restored, not added to. */
     private void override() {
         // The date tells two overrides apart that start from one term, and lets the later one win.
-        long late = Math.max(0, Math.min(MOST_DATED_TERMS, (seat.loop().wallUs() - DATED_FROM_US) / US_A_DATED_TERM));
+        long late = Math.max(
+                0, Math.min(MOST_DATED_TERMS, (memberContext.loop().wallUs() - DATED_FROM_US) / US_A_DATED_TERM));
         int term = Math.addExact(roles.raft().term(), OVERRIDE_TERMS + (int) late);
-        LOG.warn("{}: forcing recovery from the log of {}, in term {}.", seat.group(), seat.self(), term);
+        LOG.warn(
+                "{}: forcing recovery from the log of {}, in term {}.",
+                memberContext.group(),
+                memberContext.self(),
+                term);
         Snapshot snapshot = roles.seize(term);
         Standing standing = Standing.newBuilder().setEpoch(term).setTerm(term).build();
         store.save(snapshot, file -> restart(store.replace(standing, snapshot, file)));
@@ -371,6 +396,6 @@ final class GroupMember implements Member {
     }
 
     private Roles newRoles(StoredLog stored) {
-        return new Roles(seat, boot, machine, store, stored, standIn, this::installed);
+        return new Roles(memberContext, boot, machine, store, stored, standIn, this::installed);
     }
 }

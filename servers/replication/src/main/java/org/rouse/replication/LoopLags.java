@@ -6,7 +6,7 @@ import org.rouse.platform.Loop;
 
 /**
  * How long the members' tasks wait for their loops, as behind one long task or a thousand elections. Time-outs grow by it, since asking again
- * or electing another would only add to the work. It is kept on the {@link Sentry}'s loop.
+ * or electing another would only add to the work. It is kept on the {@link FailureDetector}'s loop.
  */
 final class LoopLags {
     /** A loop that runs nothing for this long hangs, and is no longer waited for. */

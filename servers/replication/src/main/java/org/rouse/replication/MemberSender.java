@@ -4,11 +4,13 @@ import java.util.List;
 import org.rouse.replication.proto.Envelope;
 
 /** Sends to other members, with the sender's term and standing as they are at that moment. */
-record MemberSender(Seat seat, Boot boot, Raft raft) {
+record MemberSender(MemberContext memberContext, MemberIncarnation boot, Raft raft) {
     static final int VERSION = 1;
 
     void send(String node, Envelope.Builder message) {
-        seat.transport().send(node, seat.mailbox(), seal(message).toByteArray());
+        memberContext
+                .transport()
+                .send(node, memberContext.mailbox(), seal(message).toByteArray());
     }
 
     Envelope seal(Envelope.Builder message) {

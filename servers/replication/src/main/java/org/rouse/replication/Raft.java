@@ -1,6 +1,6 @@
 package org.rouse.replication;
 
-import static org.rouse.replication.Models.FACTORY;
+import static org.rouse.replication.MicroRaftModels.FACTORY;
 
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -43,9 +43,9 @@ final class Raft {
 
     private final String group;
     private final int epoch;
-    private final Plugs.Calls calls = new Plugs.Calls();
-    private final Plugs.Commits commits;
-    private final Plugs.FastClock clock;
+    private final MicroRaftAdapters.Calls calls = new MicroRaftAdapters.Calls();
+    private final MicroRaftAdapters.Commits commits;
+    private final MicroRaftAdapters.FastClock clock;
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftLog log;
@@ -55,34 +55,34 @@ final class Raft {
     private @Nullable RaftGroupMembers membersSeen;
     private Members members = Members.getDefaultInstance();
 
-    Raft(Seat seat, GroupStore store, StoredLog stored, LongConsumer committed) {
-        group = seat.group();
-        receipts = new Receipts(seat::nowUs);
+    Raft(MemberContext memberContext, GroupStore store, StoredLog stored, LongConsumer committed) {
+        group = memberContext.group();
+        receipts = new Receipts(memberContext::nowUs);
         epoch = stored.standing().getEpoch();
         snapshot = stored.snapshot();
         firstIndex = stored.firstIndex();
-        clock = new Plugs.FastClock(seat.loop());
-        commits = new Plugs.Commits(committed);
+        clock = new MicroRaftAdapters.FastClock(memberContext.loop());
+        commits = new MicroRaftAdapters.Commits(committed);
         // Its log is a ring that overwrites silently, and the disk's snapshot may be older than the last one taken.
-        int spareEntries = 2 * seat.sizes().maxUncommittedEntries()
+        int spareEntries = 2 * memberContext.logSizes().maxUncommittedEntries()
                 + 100
                 + stored.entries().size();
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(group)
-                .setRestoredState(Models.restored(seat.self(), seat.initial(), stored))
+                .setRestoredState(MicroRaftModels.restored(memberContext.self(), memberContext.initial(), stored))
                 .setConfig(RaftConfig.newBuilder()
                         .setLeaderHeartbeatPeriodSecs(1)
                         .setLeaderHeartbeatTimeoutSecs(LOYAL_SECONDS)
-                        .setCommitCountToTakeSnapshot(seat.sizes().snapshotEveryEntries())
+                        .setCommitCountToTakeSnapshot(memberContext.logSizes().snapshotEveryEntries())
                         .setMaxPendingLogEntryCount(spareEntries)
                         .setAppendEntriesRequestBatchSize(1)
                         .build())
                 .setExecutor(calls)
                 .setTransport(calls)
-                .setStore(new Plugs.Store(store))
+                .setStore(new MicroRaftAdapters.Store(store))
                 .setStateMachine(commits)
                 .setClock(clock)
-                .setRandom(new Random(seat.random().nextLong()))
+                .setRandom(new Random(memberContext.random().nextLong()))
                 .build();
         state = node.state();
         log = state.log();
@@ -114,7 +114,7 @@ final class Raft {
         return Standing.newBuilder()
                 .setEpoch(epoch)
                 .setTerm(term())
-                .setVotedFor(votedFor == null ? "" : Models.name(votedFor))
+                .setVotedFor(votedFor == null ? "" : MicroRaftModels.name(votedFor))
                 .setCommitIndex(commitIndex())
                 .build();
     }
@@ -129,14 +129,14 @@ final class Raft {
 
     @Nullable
     String leader() {
-        return state.leader() == null ? null : Models.name(state.leader());
+        return state.leader() == null ? null : MicroRaftModels.name(state.leader());
     }
 
     /** As of the last entry, committed or not. */
     Members members() {
         if (membersSeen != state.effectiveGroupMembers()) {
             membersSeen = state.effectiveGroupMembers();
-            members = Models.members(membersSeen);
+            members = MicroRaftModels.members(membersSeen);
         }
         return members;
     }
@@ -162,7 +162,7 @@ final class Raft {
     }
 
     Entry entry(long index) {
-        return ((Models.Logged) log.getLogEntry(index)).entry();
+        return ((MicroRaftModels.Logged) log.getLogEntry(index)).entry();
     }
 
     /** Null for an index that is compacted away or yet to come. */
@@ -170,11 +170,11 @@ final class Raft {
     Position find(long index) {
         BaseLogEntry found =
                 index == log.snapshotIndex() ? log.snapshotEntry() : index < 1 ? null : log.getLogEntry(index);
-        return found == null ? null : Models.position(index, found.getTerm());
+        return found == null ? null : MicroRaftModels.position(index, found.getTerm());
     }
 
     Position last() {
-        return Models.position(lastIndex(), log.lastLogOrSnapshotTerm());
+        return MicroRaftModels.position(lastIndex(), log.lastLogOrSnapshotTerm());
     }
 
     @Nullable
@@ -197,7 +197,7 @@ final class Raft {
     }
 
     void heardLeader(String leader) {
-        node.leader(new Models.Node(leader));
+        node.leader(new MicroRaftModels.Node(leader));
         heardLeaderAgain();
     }
 
@@ -227,7 +227,7 @@ final class Raft {
         if (ask.getTrial()) {
             RaftMessage reply = call(FACTORY.createPreVoteRequestBuilder()
                     .setGroupId(group)
-                    .setSender(new Models.Node(candidate))
+                    .setSender(new MicroRaftModels.Node(candidate))
                     .setTerm(ask.getTerm())
                     .setLastLogIndex(ask.getLast().getIndex())
                     .setLastLogTerm(ask.getLast().getTerm())
@@ -236,7 +236,7 @@ final class Raft {
         }
         RaftMessage reply = call(FACTORY.createVoteRequestBuilder()
                 .setGroupId(group)
-                .setSender(new Models.Node(candidate))
+                .setSender(new MicroRaftModels.Node(candidate))
                 .setTerm(ask.getTerm())
                 .setLastLogIndex(ask.getLast().getIndex())
                 .setLastLogTerm(ask.getLast().getTerm())
@@ -252,7 +252,7 @@ final class Raft {
         // MicroRaft ignores the whole of an append that starts below its commit index.
         int known = (int) Math.max(0, Math.min(entries.size(), commitIndex() - previous.getIndex()));
         if (known > 0) {
-            previous = Models.position(
+            previous = MicroRaftModels.position(
                     previous.getIndex() + known, entries.get(known - 1).getTerm());
         }
         Position own = previous.getIndex() <= commitIndex() ? find(previous.getIndex()) : null;
@@ -262,11 +262,12 @@ final class Raft {
         }
         RaftMessage reply = call(FACTORY.createAppendEntriesRequestBuilder()
                 .setGroupId(group)
-                .setSender(new Models.Node(leader))
+                .setSender(new MicroRaftModels.Node(leader))
                 .setTerm(term)
                 .setPreviousLogIndex(previous.getIndex())
                 .setPreviousLogTerm(previous.getTerm())
-                .setLogEntries(Models.numbered(previous.getIndex() + 1, entries.subList(known, entries.size())))
+                .setLogEntries(
+                        MicroRaftModels.numbered(previous.getIndex() + 1, entries.subList(known, entries.size())))
                 .setCommitIndex(commitIndex)
                 .build());
         return reply instanceof AppendEntriesSuccessResponse success
@@ -279,7 +280,7 @@ final class Raft {
     void append(Entry.Builder builder) {
         long index = lastIndex() + 1;
         Entry entry = builder.setTerm(term()).build();
-        log.appendEntry(new Models.Logged(index, entry));
+        log.appendEntry(new MicroRaftModels.Logged(index, entry));
         receipts.note(last());
         takeUpMembers(index, entry);
     }
@@ -295,8 +296,8 @@ final class Raft {
     /** The start of a snapshot's header, while the entry at this index is being applied. */
     SnapshotHeader.Builder headerAt(long index) {
         return SnapshotHeader.newBuilder()
-                .setLast(Models.position(index, entry(index).getTerm()))
-                .setMembers(Models.members(state.committedGroupMembers()))
+                .setLast(MicroRaftModels.position(index, entry(index).getTerm()))
+                .setMembers(MicroRaftModels.members(state.committedGroupMembers()))
                 .setMembersIndex(state.committedGroupMembers().getLogIndex());
     }
 
@@ -304,7 +305,7 @@ final class Raft {
     void compact(SnapshotHeader header, long keptFromIndex) {
         snapshot = null;
         firstIndex = keptFromIndex;
-        log.setSnapshot(Models.snapshotEntry(header), keptFromIndex - 1);
+        log.setSnapshot(MicroRaftModels.snapshotEntry(header), keptFromIndex - 1);
     }
 
     void encoded(Snapshot taken) {
@@ -316,7 +317,8 @@ final class Raft {
     private void takeUpMembers(long index, Entry entry) {
         if (entry.hasMembers()) {
             node.setStatus(RaftNodeStatus.UPDATING_RAFT_GROUP_MEMBER_LIST);
-            node.updateGroupMembers(index, Models.everyone(entry.getMembers()), Models.voters(entry.getMembers()));
+            node.updateGroupMembers(
+                    index, MicroRaftModels.everyone(entry.getMembers()), MicroRaftModels.voters(entry.getMembers()));
         }
     }
 

@@ -36,15 +36,15 @@ final class RaftLeader {
     private static final long HEIR_AWAITED_US = 1_000_000;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
 
-    private final Seat seat;
-    private final Boot boot;
+    private final MemberContext memberContext;
+    private final MemberIncarnation boot;
     private final Raft raft;
     private final GroupStore store;
     private final MemberSender outbox;
     private final RaftTimeouts patience;
     private final int term;
     private final long openingIndex;
-    private final TreeMap<String, Feed> feeds = new TreeMap<>();
+    private final TreeMap<String, FollowerProgress> feeds = new TreeMap<>();
     private final TreeMap<String, Long> announcedBoots = new TreeMap<>();
     private final ArrayDeque<Entry.Builder> queue = new ArrayDeque<>();
     private long queuedBytes;
@@ -76,11 +76,11 @@ final class RaftLeader {
         this.outbox = outbox;
         this.store = store;
         this.recovering = recovering;
-        seat = outbox.seat();
+        memberContext = outbox.memberContext();
         boot = outbox.boot();
         raft = outbox.raft();
         term = raft.term();
-        tickedUs = seat.nowUs();
+        tickedUs = memberContext.nowUs();
         listeningSinceUs = tickedUs;
         updateFeeds();
         if (raft.lastIndex() == 0) {
@@ -105,11 +105,11 @@ final class RaftLeader {
      */
     void keepFor(String preferred) {
         heir = preferred;
-        heirAwaitedUntilUs = seat.nowUs() + HEIR_AWAITED_US;
+        heirAwaitedUntilUs = memberContext.nowUs() + HEIR_AWAITED_US;
     }
 
     boolean awaitsHeir() {
-        return seat.nowUs() < heirAwaitedUntilUs;
+        return memberContext.nowUs() < heirAwaitedUntilUs;
     }
 
     boolean isInOffice() {
@@ -118,7 +118,7 @@ final class RaftLeader {
 
     /** A large entry is cut up, so that no message or write holds up the heartbeats behind it. */
     void propose(byte[] entry) {
-        int pieceBytes = seat.sizes().pieceBytes();
+        int pieceBytes = memberContext.logSizes().pieceBytes();
         int from = 0;
         for (; entry.length - from > pieceBytes; from += pieceBytes) {
             queue.add(Entry.newBuilder().setFragment(ByteString.copyFrom(entry, from, pieceBytes)));
@@ -132,12 +132,12 @@ final class RaftLeader {
     }
 
     void hurry() {
-        seat.loop().hurry();
-        feeds.values().forEach(Feed::hurry);
+        memberContext.loop().hurry();
+        feeds.values().forEach(FollowerProgress::hurry);
     }
 
     void heard(String node, Envelope message) {
-        Feed feed = feeds.get(node);
+        FollowerProgress feed = feeds.get(node);
         if (feed == null) {
             return;
         }
@@ -153,13 +153,13 @@ final class RaftLeader {
 
     /** Ends each step: what was proposed in it goes to the followers and to the disk together. */
     void send() {
-        long lastAllowed = raft.commitIndex() + seat.sizes().maxUncommittedEntries();
+        long lastAllowed = raft.commitIndex() + memberContext.logSizes().maxUncommittedEntries();
         while (successor == null && !queue.isEmpty() && raft.lastIndex() < lastAllowed) {
             Entry.Builder entry = queue.removeFirst();
             queuedBytes -= entry.getCommand().size() + entry.getFragment().size();
             raft.append(entry);
         }
-        feeds.values().forEach(Feed::send);
+        feeds.values().forEach(FollowerProgress::send);
         if (awaitsHeir()
                 && boot.hasRejoined()
                 && ready().size() >= Quorum.majority(raft.voters().size())) {
@@ -177,7 +177,7 @@ final class RaftLeader {
     }
 
     void heardBusy(String node) {
-        Feed feed = feeds.get(node);
+        FollowerProgress feed = feeds.get(node);
         if (feed != null) {
             feed.heardBusy();
         }
@@ -194,10 +194,10 @@ final class RaftLeader {
     }
 
     void tick() {
-        long nowUs = seat.nowUs();
+        long nowUs = memberContext.nowUs();
         listeningSinceUs = nowUs - tickedUs > STALL_US ? nowUs : listeningSinceUs;
         tickedUs = nowUs;
-        Quorum heard = count(nowUs, Feed::heardUs);
+        Quorum heard = count(nowUs, FollowerProgress::heardUs);
         recovering &= heard.ordinary() == Quorum.NONE;
         if (Math.max(listeningSinceUs, reached(heard)) < nowUs - patience.aloneUs()) {
             resign("no majority of rejoined members answers");
@@ -218,7 +218,7 @@ final class RaftLeader {
     /** Whether it needs no tick: a majority rests, and so does every member that can be reached. */
     boolean isResting() {
         int resting = 1;
-        for (Feed feed : feeds.values()) {
+        for (FollowerProgress feed : feeds.values()) {
             if (feed.isResting() && feed.isReady()) {
                 resting++;
             } else if (!feed.isLost()) {
@@ -230,13 +230,14 @@ final class RaftLeader {
 
     /** The time without ticks was no stall. */
     void wake() {
-        tickedUs = seat.nowUs();
-        listeningSinceUs = Math.max(listeningSinceUs, seat.sentry().listeningSinceUs());
+        tickedUs = memberContext.nowUs();
+        listeningSinceUs =
+                Math.max(listeningSinceUs, memberContext.failureDetector().listeningSinceUs());
     }
 
     /** The member has said something that one at rest does not. */
     void heardStir(String node) {
-        Feed feed = feeds.get(node);
+        FollowerProgress feed = feeds.get(node);
         if (feed != null && feed.isResting()) {
             feed.wake();
         }
@@ -259,11 +260,14 @@ final class RaftLeader {
     }
 
     void handOver(String node, Haste newHaste) {
-        if (successor == null && !node.equals(seat.self()) && raft.voters().contains(node) && ready().contains(node)) {
+        if (successor == null
+                && !node.equals(memberContext.self())
+                && raft.voters().contains(node)
+                && ready().contains(node)) {
             successor = node;
             haste = newHaste;
             successorInvited = false;
-            handoverEndsUs = seat.nowUs() + patience.handoverUs();
+            handoverEndsUs = memberContext.nowUs() + patience.handoverUs();
         }
     }
 
@@ -285,7 +289,7 @@ final class RaftLeader {
     }
 
     List<String> ready() {
-        List<String> ready = new ArrayList<>(List.of(seat.self()));
+        List<String> ready = new ArrayList<>(List.of(memberContext.self()));
         feeds.forEach((node, feed) -> {
             if (feed.isReady()) {
                 ready.add(node);
@@ -295,19 +299,19 @@ final class RaftLeader {
     }
 
     private void commit() {
-        long index = reached(count(durableIndex, Feed::durableIndex));
+        long index = reached(count(durableIndex, FollowerProgress::durableIndex));
         if (isInOffice() && index >= openingIndex) {
             raft.commit(index);
         }
     }
 
-    private Quorum count(long own, ToLongFunction<Feed> theirs) {
+    private Quorum count(long own, ToLongFunction<FollowerProgress> theirs) {
         Quorum quorum = new Quorum(raft.voters().size());
         for (String voter : raft.voters()) {
-            Feed feed = feeds.get(voter);
+            FollowerProgress feed = feeds.get(voter);
             if (feed != null) {
                 quorum.count(theirs.applyAsLong(feed), feed.hasRejoined());
-            } else if (voter.equals(seat.self())) {
+            } else if (voter.equals(memberContext.self())) {
                 quorum.count(own, boot.hasRejoined());
             }
         }
@@ -319,7 +323,7 @@ final class RaftLeader {
     }
 
     private void inviteSuccessor() {
-        Feed feed = successor == null || successorInvited ? null : feeds.get(successor);
+        FollowerProgress feed = successor == null || successorInvited ? null : feeds.get(successor);
         if (successor != null
                 && feed != null
                 && (haste == Haste.AT_ONCE ? feed.sentIndex() : Math.min(feed.durableIndex(), raft.commitIndex()))
@@ -338,11 +342,11 @@ final class RaftLeader {
                 || !raft.hasRoom()) {
             return;
         }
-        Members next = MemberChange.next(raft.members(), wantedVoters, seat.self(), ready());
+        Members next = MemberChange.next(raft.members(), wantedVoters, memberContext.self(), ready());
         if (!next.equals(raft.members())) {
             raft.append(Entry.newBuilder().setMembers(next));
             updateFeeds();
-        } else if (next.getLearnersCount() == 0 && !wantedVoters.contains(seat.self())) {
+        } else if (next.getLearnersCount() == 0 && !wantedVoters.contains(memberContext.self())) {
             wantedVoters.forEach(node -> handOver(node, Haste.ONCE_COMMITTED));
         }
     }
@@ -350,14 +354,14 @@ final class RaftLeader {
     private void updateFeeds() {
         List<String> others = new ArrayList<>(raft.voters());
         others.addAll(raft.members().getLearnersList());
-        others.remove(seat.self());
+        others.remove(memberContext.self());
         feeds.keySet().retainAll(others);
         announcedBoots.keySet().retainAll(others);
-        others.forEach(node -> feeds.computeIfAbsent(node, unused -> new Feed(node, outbox, store)));
+        others.forEach(node -> feeds.computeIfAbsent(node, unused -> new FollowerProgress(node, outbox, store)));
     }
 
     private void resign(String why) {
-        LOG.warn("{}: {} stops leading term {}, because {}.", seat.group(), seat.self(), term, why);
+        LOG.warn("{}: {} stops leading term {}, because {}.", memberContext.group(), memberContext.self(), term, why);
         raft.follow(term);
     }
 }

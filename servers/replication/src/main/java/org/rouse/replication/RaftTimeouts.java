@@ -17,12 +17,12 @@ final class RaftTimeouts {
     private static final long ALONE_US = 600_000;
     private static final long HANDOVER_US = 250_000;
 
-    private final Seat seat;
+    private final MemberContext memberContext;
     private final Raft raft;
     private final GroupStore store;
 
-    RaftTimeouts(Seat seat, Raft raft, GroupStore store) {
-        this.seat = seat;
+    RaftTimeouts(MemberContext memberContext, Raft raft, GroupStore store) {
+        this.memberContext = memberContext;
         this.raft = raft;
         this.store = store;
     }
@@ -33,8 +33,8 @@ final class RaftTimeouts {
         return SILENCE_US
                 + (leader == null
                         ? ballotUs() + links().jitterUs()
-                        : seat.transport().delays(leader).jitterUs()
-                                + 2 * seat.sentry().lagUs(leader));
+                        : memberContext.transport().delays(leader).jitterUs()
+                                + 2 * memberContext.failureDetector().lagUs(leader));
     }
 
     /** From the last word of its leader until it helps another to stand. */
@@ -82,7 +82,7 @@ final class RaftTimeouts {
     long lagUs() {
         long lagUs = 0;
         for (String voter : raft.voters()) {
-            lagUs = Math.max(lagUs, seat.sentry().lagUs(voter));
+            lagUs = Math.max(lagUs, memberContext.failureDetector().lagUs(voter));
         }
         return lagUs;
     }
@@ -90,7 +90,7 @@ final class RaftTimeouts {
     private Delays links() {
         Delays worst = Delays.NONE;
         for (String voter : raft.voters()) {
-            worst = worst.or(seat.transport().delays(voter));
+            worst = worst.or(memberContext.transport().delays(voter));
         }
         return new Delays(worst.roundTripUs() + lagUs(), worst.jitterUs());
     }

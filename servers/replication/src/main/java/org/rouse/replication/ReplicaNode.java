@@ -10,7 +10,7 @@ import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.proto.Members;
-import org.rouse.replication.store.Halt;
+import org.rouse.replication.store.FatalErrorHandler;
 import org.rouse.replication.store.NodeLog;
 
 /** The members that one node hosts, and the log that they share. Safe to call from any thread. */
@@ -20,11 +20,11 @@ public final class ReplicaNode {
 
     private final Transport transport;
     private final SplittableRandom random;
-    private final Sizes sizes;
-    private final Aides aides;
-    private final Halt halt;
+    private final LogSizes logSizes;
+    private final MemberServices memberServices;
+    private final FatalErrorHandler halt;
     private final NodeLog log;
-    private final Sentry sentry;
+    private final FailureDetector failureDetector;
     private final ReplayTurns replayTurns = new ReplayTurns();
     private final Set<String> running = new HashSet<>();
 
@@ -35,17 +35,22 @@ public final class ReplicaNode {
      * @param fatal told once, on any thread and perhaps before this returns, why all of the members have stopped
      */
     public ReplicaNode(
-            Transport transport, Disk disk, Aides aides, RandomGenerator random, Consumer<String> fatal, Sizes sizes) {
-        this.aides = aides;
+            Transport transport,
+            Disk disk,
+            MemberServices memberServices,
+            RandomGenerator random,
+            Consumer<String> fatal,
+            LogSizes logSizes) {
+        this.memberServices = memberServices;
         this.transport = transport;
         this.random = new SplittableRandom(random.nextLong());
-        this.sizes = sizes;
-        halt = new Halt(fatal);
-        log = new NodeLog(disk, halt, sizes.segmentBytes());
-        sentry = new Sentry(
-                aides.standIn(),
+        this.logSizes = logSizes;
+        halt = new FatalErrorHandler(fatal);
+        log = new NodeLog(disk, halt, logSizes.segmentBytes());
+        failureDetector = new FailureDetector(
+                memberServices.standIn(),
                 transport,
-                this.random.nextLong() ^ aides.standIn().wallUs(),
+                this.random.nextLong() ^ memberServices.standIn().wallUs(),
                 halt::isHalted);
     }
 
@@ -64,46 +69,48 @@ public final class ReplicaNode {
      * removed the group only joins. The machine is first called in a later task of the loop.
      */
     public Member start(String group, List<String> founders, Loop loop, Replica.Machine machine) {
-        return start(group, founders, loop, machine, Outlook.NONE);
+        return start(group, founders, loop, machine, HostKnowledge.NONE);
     }
 
     /** The same, for a host that can say when founding the group, or leading it alone, would be wrong. */
-    public Member start(String group, List<String> founders, Loop loop, Replica.Machine machine, Outlook outlook) {
+    public Member start(
+            String group, List<String> founders, Loop loop, Replica.Machine machine, HostKnowledge hostKnowledge) {
         checkMembers(group, founders);
         return log.hasLeft(group)
-                ? join(group, founders, loop, machine, outlook)
-                : open(group, founders, loop, machine, outlook);
+                ? join(group, founders, loop, machine, hostKnowledge)
+                : open(group, founders, loop, machine, hostKnowledge);
     }
 
     /** Like {@link #start}, but never founds the group: with nothing on disk, it waits for a leader to add it. */
     public Member join(String group, List<String> members, Loop loop, Replica.Machine machine) {
-        return join(group, members, loop, machine, Outlook.NONE);
+        return join(group, members, loop, machine, HostKnowledge.NONE);
     }
 
-    public Member join(String group, List<String> members, Loop loop, Replica.Machine machine, Outlook outlook) {
+    public Member join(
+            String group, List<String> members, Loop loop, Replica.Machine machine, HostKnowledge hostKnowledge) {
         checkMembers(group, members);
         List<String> others =
                 members.stream().filter(node -> !node.equals(transport.self())).toList();
-        return open(group, others.isEmpty() ? List.of("an unknown node") : others, loop, machine, outlook);
+        return open(group, others.isEmpty() ? List.of("an unknown node") : others, loop, machine, hostKnowledge);
     }
 
     private synchronized Member open(
-            String group, List<String> voters, Loop loop, Replica.Machine machine, Outlook outlook) {
+            String group, List<String> voters, Loop loop, Replica.Machine machine, HostKnowledge hostKnowledge) {
         if (!running.add(group)) {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(
+        MemberContext memberContext = new MemberContext(
                 group,
                 initial,
                 loop,
                 transport,
                 random.split(),
-                running.size() > MANY_GROUPS ? sizes.forOneOfMany() : sizes,
-                aides,
-                sentry,
-                outlook);
-        return new GroupMember(seat, machine, replayTurns, log, halt, () -> stopped(group));
+                running.size() > MANY_GROUPS ? logSizes.forOneOfMany() : logSizes,
+                memberServices,
+                failureDetector,
+                hostKnowledge);
+        return new GroupMember(memberContext, machine, replayTurns, log, halt, () -> stopped(group));
     }
 
     private synchronized void stopped(String group) {

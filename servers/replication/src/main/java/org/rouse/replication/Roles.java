@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Roles {
     private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
 
-    private final Seat seat;
-    private final Boot boot;
+    private final MemberContext memberContext;
+    private final MemberIncarnation boot;
     private final ReplayingMachine machine;
     private final GroupStore store;
     private final Applier applier;
@@ -44,22 +44,22 @@ final class Roles {
     private boolean closed;
 
     Roles(
-            Seat seat,
-            Boot boot,
+            MemberContext memberContext,
+            MemberIncarnation boot,
             ReplayingMachine machine,
             GroupStore store,
             StoredLog stored,
             StandIn standIn,
             Consumer<StoredLog> replace) {
         this.standIn = standIn;
-        this.seat = seat;
+        this.memberContext = memberContext;
         this.boot = boot;
         this.machine = machine;
         this.store = store;
         this.replace = replace;
-        applier = new Applier(seat, machine, store, boot);
-        raft = new Raft(seat, store, stored, this::apply);
-        outbox = new MemberSender(seat, boot, raft);
+        applier = new Applier(memberContext, machine, store, boot);
+        raft = new Raft(memberContext, store, stored, this::apply);
+        outbox = new MemberSender(memberContext, boot, raft);
         election = new Election(outbox, store, this::won);
     }
 
@@ -162,7 +162,7 @@ final class Roles {
     }
 
     void tick(boolean stalled) {
-        boot.rejoinIfAFounder(seat);
+        boot.rejoinIfAFounder(memberContext);
         reviewRest(false);
         if (leader != null) {
             election.leaderIsAlive();
@@ -176,7 +176,7 @@ final class Roles {
         briefStandIn();
     }
 
-    /** Whether nothing can happen without a message, a call or the {@link Sentry}'s news. */
+    /** Whether nothing can happen without a message, a call or the {@link FailureDetector}'s news. */
     boolean isResting() {
         return leader != null ? leader.isResting() : follower != null && follower.isResting();
     }
@@ -196,7 +196,7 @@ final class Roles {
         if (followed != null && !others.contains(followed)) {
             others.add(followed);
         }
-        others.remove(seat.self());
+        others.remove(memberContext.self());
         return others;
     }
 
@@ -232,8 +232,8 @@ final class Roles {
         long index = raft.lastIndex() + 1;
         applier.override();
         return applier.snapshot(SnapshotHeader.newBuilder()
-                        .setLast(Models.position(index, term))
-                        .setMembers(Members.newBuilder().addVoters(seat.self()))
+                        .setLast(MicroRaftModels.position(index, term))
+                        .setMembers(Members.newBuilder().addVoters(memberContext.self()))
                         .setMembersIndex(index))
                 .get();
     }
@@ -280,7 +280,7 @@ final class Roles {
             return MemberStatus.Role.LEADER;
         } else if (!boot.hasRejoined() || machine.isBehind()) {
             return MemberStatus.Role.REJOINING;
-        } else if (!raft.voters().contains(seat.self())) {
+        } else if (!raft.voters().contains(memberContext.self())) {
             return MemberStatus.Role.LEARNER;
         }
         return leader != null || raft.isCandidate() ? MemberStatus.Role.CANDIDATE : MemberStatus.Role.FOLLOWER;
@@ -299,15 +299,20 @@ final class Roles {
             store.discard(file);
             return;
         }
-        LOG.info("{}: {} takes the snapshot at {} from {}.", seat.group(), seat.self(), snapshot.index(), from);
+        LOG.info(
+                "{}: {} takes the snapshot at {} from {}.",
+                memberContext.group(),
+                memberContext.self(),
+                snapshot.index(),
+                from);
         replace.accept(store.replace(raft.standing(), snapshot, file));
     }
 
     private void won(boolean recovering, @Nullable String heir) {
         LOG.info(
                 "{}: {} leads term {}{}.",
-                seat.group(),
-                seat.self(),
+                memberContext.group(),
+                memberContext.self(),
                 raft.term(),
                 recovering ? ", having compared logs with members that had just started" : "");
         follower = null;

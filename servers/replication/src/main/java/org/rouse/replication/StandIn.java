@@ -13,21 +13,21 @@ final class StandIn {
     private static final long HELD_UP_AFTER_US = 100_000;
     private static final long LONGEST_US = 5_000_000;
 
-    private final Seat seat;
+    private final MemberContext memberContext;
     private volatile @Nullable Brief brief;
 
     private record Brief(long givenUs, List<String> nodes, Envelope message) {}
 
-    StandIn(Seat seat) {
-        this.seat = seat;
+    StandIn(MemberContext memberContext) {
+        this.memberContext = memberContext;
     }
 
     /** From the member's loop, at each tick and change of leader: what to say if no other brief follows. */
     void brief(List<String> nodes, Envelope message) {
         boolean wasDismissed = brief == null;
-        brief = new Brief(seat.nowUs(), nodes, message);
+        brief = new Brief(memberContext.nowUs(), nodes, message);
         if (wasDismissed) {
-            seat.sentry().employ(this);
+            memberContext.failureDetector().employ(this);
         }
     }
 
@@ -41,8 +41,9 @@ final class StandIn {
         Brief last = brief;
         if (last != null && nowUs - last.givenUs > HELD_UP_AFTER_US && nowUs - last.givenUs < LONGEST_US) {
             for (String node : last.nodes) {
-                if (seat.sentry().tokenOf(node) == 0 && !seat.sentry().isLost(node)) {
-                    seat.transport().send(node, seat.mailbox(), last.message.toByteArray());
+                if (memberContext.failureDetector().tokenOf(node) == 0
+                        && !memberContext.failureDetector().isLost(node)) {
+                    memberContext.transport().send(node, memberContext.mailbox(), last.message.toByteArray());
                 }
             }
         }

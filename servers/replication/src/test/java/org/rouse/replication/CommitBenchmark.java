@@ -56,10 +56,10 @@ class CommitBenchmark {
             ReplicaNode node = new ReplicaNode(
                     new Direct(name),
                     disk,
-                    new Aides(new ThreadLoop(), ForkJoinPool.commonPool()),
+                    new MemberServices(new ThreadLoop(), ForkJoinPool.commonPool()),
                     new SplittableRandom(),
                     fatals::add,
-                    Sizes.DEFAULT);
+                    LogSizes.DEFAULT);
             List<ThreadLoop> own = List.of(new ThreadLoop(), new ThreadLoop());
             loops.addAll(own);
             for (int group = 0; group < GROUPS; group++) {

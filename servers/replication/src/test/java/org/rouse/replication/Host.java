@@ -119,7 +119,12 @@ final class Host {
         final Map<String, Receiver> receivers = new HashMap<>();
         final List<Runnable> held = new ArrayList<>();
         final ReplicaNode node = new ReplicaNode(
-                this, disk, new Aides(new Aside(), this::encodeSlowly), cluster.random, fatals::add, cluster.sizes);
+                this,
+                disk,
+                new MemberServices(new Aside(), this::encodeSlowly),
+                cluster.random,
+                fatals::add,
+                cluster.logSizes);
         boolean paused;
 
         private void encodeSlowly(Runnable task) {

@@ -94,7 +94,7 @@ class ScriptedPeersTest {
     @Test
     void anEntryIsReportedOnlyOnceItIsSynced() {
         Append.Builder append = Append.newBuilder()
-                .setPrevious(Models.position(COMMAND_INDEX, TERM))
+                .setPrevious(MicroRaftModels.position(COMMAND_INDEX, TERM))
                 .addEntries(entry().setCommand(ByteString.copyFromUtf8("more")));
         assertWaitsForTheDisk(
                 Messages.inTerm(TERM).setAppend(append),
@@ -104,7 +104,7 @@ class ScriptedPeersTest {
     @Test
     void anEntryWhoseSyncBeganBeforeAnEarlierEntryWasAppliedIsReportedOnlyOnceItIsSynced() {
         Append.Builder append = Append.newBuilder()
-                .setPrevious(Models.position(COMMAND_INDEX, TERM))
+                .setPrevious(MicroRaftModels.position(COMMAND_INDEX, TERM))
                 .addEntries(entry().setCommand(ByteString.copyFromUtf8("more")))
                 .setCommitIndex(COMMAND_INDEX);
         assertWaitsForTheDisk(
@@ -115,14 +115,17 @@ class ScriptedPeersTest {
 
     @Test
     void aVoteIsGivenOnlyOnceItIsSynced() {
-        VoteAsk.Builder ask = VoteAsk.newBuilder().setTerm(TERM + 1).setLast(Models.position(100, TERM));
+        VoteAsk.Builder ask = VoteAsk.newBuilder().setTerm(TERM + 1).setLast(MicroRaftModels.position(100, TERM));
         assertWaitsForTheDisk(Messages.inTerm(TERM + 1).setVoteAsk(ask), reply -> reply.getVoteAnswer()
                 .getGranted());
     }
 
     @Test
     void aLeaderThatContradictsWhatIsCommittedStopsTheNode() {
-        say(THIRD, Messages.inTerm(TERM + 1).setAppend(Append.newBuilder().setPrevious(Models.position(2, TERM + 1))));
+        say(
+                THIRD,
+                Messages.inTerm(TERM + 1)
+                        .setAppend(Append.newBuilder().setPrevious(MicroRaftModels.position(2, TERM + 1))));
         assertThat(host.fatals).singleElement().asString().contains("contradicts committed entry 2");
     }
 
@@ -144,7 +147,7 @@ class ScriptedPeersTest {
         List<Integer> applied = new ArrayList<>();
         for (int count = 2; count <= 100; count++) {
             Append.Builder append = Append.newBuilder()
-                    .setPrevious(Models.position(COMMAND_INDEX + count - 2L, TERM))
+                    .setPrevious(MicroRaftModels.position(COMMAND_INDEX + count - 2L, TERM))
                     .addEntries(entry().setCommand(command(count)))
                     .setCommitIndex(COMMAND_INDEX + count - 2L);
             say(SECOND, Messages.inTerm(TERM).setAppend(append));
@@ -159,7 +162,7 @@ class ScriptedPeersTest {
     @Test
     void aMachineThatThrowsStopsTheNode() {
         Append.Builder append = Append.newBuilder()
-                .setPrevious(Models.position(COMMAND_INDEX, TERM))
+                .setPrevious(MicroRaftModels.position(COMMAND_INDEX, TERM))
                 .addEntries(entry().setCommand(ByteString.copyFromUtf8("short")))
                 .setCommitIndex(COMMAND_INDEX + 1);
         say(SECOND, Messages.inTerm(TERM).setAppend(append));
@@ -176,7 +179,7 @@ class ScriptedPeersTest {
     }
 
     private boolean votesForThird(int term) {
-        VoteAsk.Builder ask = VoteAsk.newBuilder().setTerm(term).setLast(Models.position(100, TERM));
+        VoteAsk.Builder ask = VoteAsk.newBuilder().setTerm(term).setLast(MicroRaftModels.position(100, TERM));
         say(THIRD, Messages.inTerm(term).setVoteAsk(ask));
         return last(Envelope::hasVoteAnswer).getVoteAnswer().getGranted();
     }

@@ -20,12 +20,12 @@ import org.rouse.platform.VirtualClock;
 /** Hosts, a network with faults, and load, on one virtual clock. */
 final class SimulatedGroup {
     static final String GROUP = "b01";
-    static final Sizes SMALL = new Sizes(512, 16_000, 200, 4_096);
+    static final LogSizes SMALL = new LogSizes(512, 16_000, 200, 4_096);
     static final long MS = 1_000;
 
     final VirtualClock clock = new VirtualClock(1_700_000_000_000_000L);
     final SplittableRandom random;
-    final Sizes sizes;
+    final LogSizes logSizes;
     final List<Host> hosts = new ArrayList<>();
     final List<String> founders = new ArrayList<>();
     final Map<String, AppliedHistory> histories = new TreeMap<>(Map.of(GROUP, new AppliedHistory()));
@@ -39,17 +39,17 @@ final class SimulatedGroup {
     private final Set<List<String>> cuts = new HashSet<>();
     private final Map<List<String>, Long> lastArrivalUs = new HashMap<>();
 
-    SimulatedGroup(int members, long seed, Sizes sizes) {
+    SimulatedGroup(int members, long seed, LogSizes logSizes) {
         random = new SplittableRandom(seed);
-        this.sizes = sizes;
+        this.logSizes = logSizes;
         for (int i = 0; i < members; i++) {
             founders.add(addHost().name);
         }
     }
 
     /** A group whose members have all rejoined and applied something. */
-    static SimulatedGroup running(int members, long seed, Sizes sizes) {
-        SimulatedGroup cluster = new SimulatedGroup(members, seed, sizes);
+    static SimulatedGroup running(int members, long seed, LogSizes logSizes) {
+        SimulatedGroup cluster = new SimulatedGroup(members, seed, logSizes);
         cluster.hosts.forEach(Host::start);
         cluster.settle();
         return cluster;
@@ -71,7 +71,7 @@ final class SimulatedGroup {
 
     void send(String from, String to, String mailbox, byte[] message) {
         messages++;
-        groupMessages += mailbox.equals(Sentry.MAILBOX) ? 0 : 1;
+        groupMessages += mailbox.equals(FailureDetector.MAILBOX) ? 0 : 1;
         tap.accept(message);
         largestMessageBytes = Math.max(largestMessageBytes, message.length);
         List<String> link = List.of(from, to);

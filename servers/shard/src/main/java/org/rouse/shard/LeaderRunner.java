@@ -14,9 +14,9 @@ import org.rouse.platform.Transport;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.TookOver;
+import org.rouse.shard.recovery.RecoveryOrder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,17 +82,17 @@ final class LeaderRunner {
     void open(
             Supplier<ShardLeader> elected,
             TookOver.Builder tookOver,
-            Consumer<Mishap> onMishap,
-            BiConsumer<ShardLeader, Overhaul> onOverhaul) {
+            Consumer<LeaderError> onLeaderError,
+            BiConsumer<ShardLeader, RecoveryOrder> onRecovery) {
         in.execute(() -> {
             ShardLeader opened = elected.get();
             leader = opened;
             opened.takeOver(
                     tookOver,
-                    mishap -> handBack(() -> onMishap.accept(mishap)),
+                    leaderError -> handBack(() -> onLeaderError.accept(leaderError)),
                     order -> loop.execute(() -> {
                         if (opened.equals(leader)) {
-                            onOverhaul.accept(opened, order);
+                            onRecovery.accept(opened, order);
                         }
                     }));
         });

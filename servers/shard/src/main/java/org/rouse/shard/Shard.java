@@ -25,20 +25,20 @@ import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.DecisionRun;
 import org.rouse.shard.clients.Replies;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Quarantine;
-import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.recording.FactRecorder;
 import org.rouse.shard.recording.PointValues;
-import org.rouse.shard.state.Capture;
+import org.rouse.shard.recovery.RecoveryOrder;
 import org.rouse.shard.state.Epoch;
 import org.rouse.shard.state.ShardState;
+import org.rouse.shard.state.StateSnapshot;
 
 /**
- * One replica of a building's shard: its {@link Ledger} always, and a {@link ShardLeader} in its {@link LeaderRunner} while it
+ * One replica of a building's shard: its {@link CommittedState} always, and a {@link ShardLeader} in its {@link LeaderRunner} while it
  * leads. All calls and replies are made on the log's loop.
  */
 public final class Shard implements Replica.Machine {
@@ -51,7 +51,7 @@ public final class Shard implements Replica.Machine {
     private final Transport transport;
     private final ShardHost host;
     private final RandomGenerator random;
-    private final Ledger ledger;
+    private final CommittedState committedState;
     private final LeaderRunner runner;
     /** What the leader has proposed and is not yet applied, which need not be parsed again. */
     private final ArrayDeque<LogEntry> proposed = new ArrayDeque<>();
@@ -60,10 +60,10 @@ public final class Shard implements Replica.Machine {
     /** The term in which this member leads, or zero. */
     private long leadingTerm;
     /** The order that is being logged while this member leads with no leader running. */
-    private @Nullable Overhaul overhaul;
+    private @Nullable RecoveryOrder recovery;
 
     /** What has ended the leader, until it is proposed. */
-    private @Nullable Mishap mishap;
+    private @Nullable LeaderError leaderError;
     /** What is left to do once it is applied. */
     private @Nullable Runnable resignation;
 
@@ -83,7 +83,7 @@ public final class Shard implements Replica.Machine {
         this.transport = transport;
         this.host = host;
         this.random = random;
-        ledger = new Ledger(building, loop, host);
+        committedState = new CommittedState(building, loop, host);
         runner = new LeaderRunner(building, loop, leadersLoop, transport);
     }
 
@@ -110,17 +110,17 @@ public final class Shard implements Replica.Machine {
     /** As {@link #install}, but a shard that has had no site first moves past any id that a lost shard of its name gave out. */
     public void installInANewEpoch(BuildingPlan plan, Predicate<String> droppable) {
         runner.tell(leader -> {
-            ShardState state = leader.tenure().state();
+            ShardState state = leader.context().state();
             if (state.plan().source().getVersion() > 0 || state.epoch().number() > 0) {
                 leader.install(plan, droppable);
                 return;
             }
-            Overhaul order = Overhaul.firstEpoch(answer -> {
+            RecoveryOrder order = RecoveryOrder.firstEpoch(answer -> {
                 if (answer.hasMended()) {
                     install(plan, droppable);
                 }
             });
-            overhaul(leader, ShardRequest.getDefaultInstance(), order);
+            recovery(leader, ShardRequest.getDefaultInstance(), order);
         });
     }
 
@@ -131,38 +131,38 @@ public final class Shard implements Replica.Machine {
 
     /** The tokens that this replica knows to have been revoked at its site alone. */
     public List<BarredToken> barredTokens() {
-        return ledger.state().tokens().getBarredList();
+        return committedState.state().tokens().getBarredList();
     }
 
     public BuildingPlan installedPlan() {
-        return ledger.state().plan().source();
+        return committedState.state().plan().source();
     }
 
     /** Only before the first entry or snapshot. */
     public void recordWith(FactRecorder recorder) {
-        ledger.recordWith(recorder);
+        committedState.recordWith(recorder);
     }
 
     /** It must only be read. */
     public ShardState committed() {
-        return ledger.state();
+        return committedState.state();
     }
 
     /** Every point that is observed now. */
     public TrendPage pointValues() {
-        return PointValues.now(ledger.state(), ledger.clock().nowUs());
+        return PointValues.now(committedState.state(), committedState.clock().nowUs());
     }
 
     /** Why that version of the site is not installed here, if it has met an internal error. */
     public @Nullable String installError(long version) {
-        Alarm alarm =
-                Quarantine.of(Culprit.site(version), ledger.state().alarms().all());
+        Alarm alarm = Quarantine.of(
+                ErrorSource.site(version), committedState.state().alarms().all());
         return alarm == null ? null : alarm.getText();
     }
 
     /** What the last entry decided, and a few thousand decisions before. A cursor counts the shard's decisions. */
     public DecisionRun decisionsAfter(long cursor) {
-        return ledger.recent().decisionsAfter(cursor);
+        return committedState.recent().decisionsAfter(cursor);
     }
 
     /**
@@ -186,9 +186,11 @@ public final class Shard implements Replica.Machine {
         if (!isLeading()) {
             reply.accept(runner.notLeading());
         } else if (request.hasWatch()) {
-            readOnly(request, reply, () -> ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply));
-        } else if (Overhaul.isOne(request.getMend())) {
-            runner.ask(back, leader -> overhaul(leader, request, new Overhaul(request.getMend(), back)));
+            readOnly(request, reply, () -> committedState
+                    .recent()
+                    .watch(request.getWatch(), request.getMostBytes(), reply));
+        } else if (RecoveryOrder.isOne(request.getMend())) {
+            runner.ask(back, leader -> recovery(leader, request, new RecoveryOrder(request.getMend(), back)));
         } else {
             runner.ask(back, leader -> leader.request(request, back));
         }
@@ -212,15 +214,15 @@ public final class Shard implements Replica.Machine {
                     "the leader of " + building + " in term " + leadingTerm + " was given an entry of term " + term);
         }
         overridden = false;
-        Epoch before = ledger.state().epoch();
+        Epoch before = committedState.state().epoch();
         LogEntry own = proposed.poll();
-        ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
-        host.applied(building, index, entry, ledger::contents);
+        committedState.apply(own != null ? own : CommittedState.parse(LogEntry.parser(), entry));
+        host.applied(building, index, entry, committedState::contents);
         if (replica != null && replica.isUnderWay(term)) {
-            ledger.clock().keepUp();
+            committedState.clock().keepUp();
         }
         if (replica != null) {
-            replica.receivedByUs(index, term).ifPresent(ledger.clock()::keepUpSince);
+            replica.receivedByUs(index, term).ifPresent(committedState.clock()::keepUpSince);
         }
         if (leadingTerm != 0) {
             host.beforeTelling();
@@ -228,29 +230,29 @@ public final class Shard implements Replica.Machine {
         if (own != null) {
             runner.tell(ShardLeader::entryCommitted);
         }
-        ledger.recent().publish();
-        ledger.visibility().endEntry(own != null);
+        committedState.recent().publish();
+        committedState.visibility().endEntry(own != null);
         if (resignation != null && own == null) {
             resignation.run();
         }
-        logMishap(term);
-        Overhaul logged = overhaul;
-        if (logged != null && ledger.state().epoch().termOffset() != before.termOffset()) {
-            overhaul = null;
+        logLeaderError(term);
+        RecoveryOrder logged = recovery;
+        if (logged != null && committedState.state().epoch().termOffset() != before.termOffset()) {
+            recovery = null;
             startedLeading(term);
-            logged.reply().accept(Overhaul.done(ledger.state()));
+            logged.reply().accept(RecoveryOrder.done(committedState.state()));
         }
     }
 
     @Override
     public Supplier<MachineImage> snapshot() {
-        return ledger.snapshot();
+        return committedState.snapshot();
     }
 
     @Override
     public void restore(MachineImage snapshot) {
         overridden = false;
-        ledger.restore(snapshot);
+        committedState.restore(snapshot);
     }
 
     @Override
@@ -258,17 +260,17 @@ public final class Shard implements Replica.Machine {
         leadingTerm = term;
         if (overridden) {
             propose(
-                    Overhaul.afterOverride(ledger.wallUs()),
+                    RecoveryOrder.afterOverride(committedState.wallUs()),
                     term,
-                    ledger.clock().nowUs());
+                    committedState.clock().nowUs());
             return;
         }
-        Capture committed = new Capture(ledger.state());
-        long steadyOffsetUs = ledger.clock().nowUs() - loop.nowUs();
+        StateSnapshot committed = new StateSnapshot(committedState.state());
+        long steadyOffsetUs = committedState.clock().nowUs() - loop.nowUs();
         Proposals.Proposer log = (entry, hurried) -> runner.handBack(() -> propose(term, entry, hurried));
         Loop own = runner.loop();
-        List<StaleVote> unreported = ledger.unreportedVotes();
-        OptionalLong slowFromUs = ledger.clock().slowFromUs();
+        List<StaleVote> unreported = committedState.unreportedVotes();
+        OptionalLong slowFromUs = committedState.clock().slowFromUs();
         runner.open(
                 () -> new ShardLeader(
                         building,
@@ -279,16 +281,16 @@ public final class Shard implements Replica.Machine {
                         log,
                         committed.revive(),
                         own.nowUs() + steadyOffsetUs,
-                        ledger,
+                        committedState,
                         random),
-                ledger.clock().takeOver(),
+                committedState.clock().takeOver(),
                 ending -> {
                     if (term == leadingTerm) {
-                        mishap = ending;
-                        logMishap(term);
+                        leaderError = ending;
+                        logLeaderError(term);
                     }
                 },
-                (leader, order) -> overhaul(leader, ShardRequest.getDefaultInstance(), order));
+                (leader, order) -> recovery(leader, ShardRequest.getDefaultInstance(), order));
         if (!unreported.isEmpty()) {
             runner.tell(leader -> leader.reportInherited(unreported));
         }
@@ -299,38 +301,38 @@ public final class Shard implements Replica.Machine {
     @Override
     public void followersChanged() {
         runner.tell(leader ->
-                leader.tenure().agenda().run(() -> leader.tenure().log().afterBarrier(() -> {})));
+                leader.context().agenda().run(() -> leader.context().log().afterBarrier(() -> {})));
     }
 
     @Override
     public void stoppedLeading() {
-        if (overhaul != null) {
-            overhaul.reply().accept(Replies.unavailable("the leader of " + building + " changed"));
-            overhaul = null;
+        if (recovery != null) {
+            recovery.reply().accept(Replies.unavailable("the leader of " + building + " changed"));
+            recovery = null;
         }
         leadingTerm = 0;
-        mishap = null;
+        leaderError = null;
         resignation = null;
         proposed.clear();
         runner.close();
     }
 
-    private void logMishap(long term) {
-        Mishap last = mishap;
+    private void logLeaderError(long term) {
+        LeaderError last = leaderError;
         if (last != null && proposed.isEmpty()) {
             Replica member = requireNonNull(replica);
-            long pauseUs = last.isRepeated(ledger) ? PAUSE_AFTER_REPEATED_ERROR_US : 0;
-            mishap = null;
+            long pauseUs = last.isRepeated(committedState) ? PAUSE_AFTER_REPEATED_ERROR_US : 0;
+            leaderError = null;
             resignation = () -> loop.after(pauseUs, () -> member.resign(term));
-            member.propose(term, ledger.encode(last.entry(ledger, loop.wallUs())));
+            member.propose(term, committedState.encode(last.entry(committedState, loop.wallUs())));
         }
     }
 
     /** On the leader's loop. */
-    private void overhaul(ShardLeader former, ShardRequest request, Overhaul order) {
+    private void recovery(ShardLeader former, ShardRequest request, RecoveryOrder order) {
         former.rehearse(request, order, () -> {
             runner.dismiss(former);
-            long steadyUs = former.tenure().steadyUs();
+            long steadyUs = former.context().steadyUs();
             runner.handBack(() -> propose(order, former.term(), steadyUs));
         });
     }
@@ -338,7 +340,7 @@ public final class Shard implements Replica.Machine {
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
     private void propose(long term, LogEntry entry, boolean hurried) {
         if (term == leadingTerm) {
-            byte[] encoded = ledger.encode(entry);
+            byte[] encoded = committedState.encode(entry);
             proposed.add(entry);
             requireNonNull(replica).propose(term, encoded);
             if (hurried) {
@@ -347,14 +349,14 @@ public final class Shard implements Replica.Machine {
         }
     }
 
-    private void propose(Overhaul order, long term, long steadyUs) {
+    private void propose(RecoveryOrder order, long term, long steadyUs) {
         if (term == leadingTerm) {
-            overhaul = order;
+            recovery = order;
             requireNonNull(replica)
                     .propose(
                             term,
-                            ledger.encode(
-                                    order.entry(building, ledger.clusterVersion(), term, steadyUs, loop.wallUs())));
+                            committedState.encode(order.entry(
+                                    building, committedState.clusterVersion(), term, steadyUs, loop.wallUs())));
         } else {
             order.reply().accept(runner.notLeading());
         }

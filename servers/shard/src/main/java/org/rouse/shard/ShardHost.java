@@ -10,21 +10,21 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.StaleVote;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 import org.rouse.shard.state.ShardState;
 
-/** What a shard needs from the node that hosts it. It is called on the log's loop, and {@link #members} and {@link #heap} on the leader's too. */
+/** What a shard needs from the node that hosts it. It is called on the log's loop, and {@link #members} and {@link #heapLimits} on the leader's too. */
 public interface ShardHost {
     /** The nodes that hold replicas of a building's shard, or none if the building is unknown. */
     List<String> members(String building);
 
-    Heap heap();
+    HeapLimits heapLimits();
 
     default int keyPageBytes() {
-        return Sizes.DEFAULT.sharedFileBytes();
+        return LogSizes.DEFAULT.sharedFileBytes();
     }
 
     /** Whether no disk that holds the building is known to be short of space. Any thread may ask. */

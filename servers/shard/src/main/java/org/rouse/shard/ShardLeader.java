@@ -24,14 +24,14 @@ import org.rouse.shard.clients.Explainer;
 import org.rouse.shard.clients.LeaderHealth;
 import org.rouse.shard.clients.Reads;
 import org.rouse.shard.clients.Replies;
+import org.rouse.shard.clients.RevocationGuard;
 import org.rouse.shard.clients.Submissions;
-import org.rouse.shard.clients.Warrants;
 import org.rouse.shard.control.Controls;
-import org.rouse.shard.editing.Changeover;
 import org.rouse.shard.editing.Handovers;
+import org.rouse.shard.editing.PlanSwitch;
 import org.rouse.shard.editing.RenameGuard;
+import org.rouse.shard.firing.BagFeeds;
 import org.rouse.shard.firing.ClockBag;
-import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.firing.HealthBag;
 import org.rouse.shard.firing.Watermarks;
@@ -40,15 +40,12 @@ import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.ParcelReceiver;
 import org.rouse.shard.inspect.Inspector;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.leading.StaleVotes;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.mending.Mender;
-import org.rouse.shard.mending.Overhaul;
-import org.rouse.shard.mending.StorePages;
 import org.rouse.shard.participant.ForeignStarts;
 import org.rouse.shard.participant.HandBacks;
 import org.rouse.shard.participant.Leases;
@@ -61,18 +58,21 @@ import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.TookOver;
+import org.rouse.shard.recovery.RecoveryHandler;
+import org.rouse.shard.recovery.RecoveryOrder;
+import org.rouse.shard.recovery.StorePages;
 import org.rouse.shard.state.ShardState;
 
 /**
  * Puts the parts of a leader together and hands each message to the right one.
  *
- * <p>A firing runs through them in this order: {@link Cells} brings the sample, past {@link Mender} and {@link HealthBag};
+ * <p>A firing runs through them in this order: {@link Cells} brings the sample, past {@link RecoveryHandler} and {@link HealthBag};
  * {@link Devices} logs it; {@link Firings} sees the match; {@link Home} drives the transaction and decides it; and
  * {@link Participant} binds its lines, gathers the votes and delivers the outcome. The participant answers its own home as
  * it would another shard's, through {@link ShardSender} and {@link #fromShard}.
  */
 final class ShardLeader {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Transport transport;
     private final ShardSender peers;
     private final Cells cells;
@@ -84,25 +84,25 @@ final class ShardLeader {
     private final HoldEndings holdEndings;
     private final Firings firings;
     private final Controls controls;
-    private final Feeds feeds;
+    private final BagFeeds bagFeeds;
     private final ClockBag clock;
     private final HealthBag healthBag;
-    private final Warrants warrants;
+    private final RevocationGuard revocations;
     private final Submissions submissions;
     private final Reads reads;
     private final LeaderHealth health;
     private final Explainer explainer;
     private final Inspector inspector;
     private final StorePages pages;
-    private final Mender mender;
+    private final RecoveryHandler recoveryHandler;
     private final Leases leases;
-    private final Containment containment;
-    private final Changeover changeover;
+    private final ErrorContainment errorContainment;
+    private final PlanSwitch planSwitch;
     private final RenameGuard renameGuard;
     private final Handovers handovers;
     private final Release release;
     private final Replies replies = new Replies();
-    private Consumer<Overhaul> onOverhaul = order -> {};
+    private Consumer<RecoveryOrder> onRecovery = order -> {};
     private volatile boolean serving;
 
     ShardLeader(
@@ -114,109 +114,114 @@ final class ShardLeader {
             Proposals.Proposer log,
             ShardState state,
             long steadyUs,
-            Ledger ledger,
+            CommittedState committedState,
             RandomGenerator random) {
         this.transport = transport;
-        tenure = new Tenure(
+        context = new LeaderContext(
                 building,
                 term,
                 loop,
                 steadyUs,
                 state,
-                host.heap(),
+                host.heapLimits(),
                 log,
-                ledger::clusterVersion,
+                committedState::clusterVersion,
                 this::bagChanged,
                 this::stagesChanged);
-        peers = new ShardSender(tenure, transport, host::members, this::fromShard);
-        cells = new Cells(tenure, transport, random);
-        participant = new Participant(tenure, peers, cells);
-        home = new Home(tenure, peers, participant, cells, host::siteMap);
-        Watermarks watermarks = new Watermarks(tenure, cells);
-        firings = new Firings(tenure, home, watermarks, random);
-        controls = new Controls(tenure, home);
-        followUps = new FollowUps(tenure, home, firings::followedUp);
-        holdEndings = new HoldEndings(tenure, home);
-        foreignStarts = new ForeignStarts(tenure, peers, this::conclude);
-        feeds = new Feeds(tenure, peers, firings);
-        clock = new ClockBag(tenure, participant, firings);
-        healthBag = new HealthBag(tenure, cells, participant, watermarks, controls::bagChanged);
+        peers = new ShardSender(context, transport, host::members, this::fromShard);
+        cells = new Cells(context, transport, random);
+        participant = new Participant(context, peers, cells);
+        home = new Home(context, peers, participant, cells, host::siteMap);
+        Watermarks watermarks = new Watermarks(context, cells);
+        firings = new Firings(context, home, watermarks, random);
+        controls = new Controls(context, home);
+        followUps = new FollowUps(context, home, firings::followedUp);
+        holdEndings = new HoldEndings(context, home);
+        foreignStarts = new ForeignStarts(context, peers, this::conclude);
+        bagFeeds = new BagFeeds(context, peers, firings);
+        clock = new ClockBag(context, participant, firings);
+        healthBag = new HealthBag(context, cells, participant, watermarks, controls::bagChanged);
 
-        warrants = new Warrants(tenure, host);
-        submissions = new Submissions(tenure, home, warrants, ledger.keys(), host::hasDiskRoom, host::readDisk);
+        revocations = new RevocationGuard(context, host);
+        submissions =
+                new Submissions(context, home, revocations, committedState.keys(), host::hasDiskRoom, host::readDisk);
         pages = new StorePages(
-                tenure, peers, submissions::answers, key -> ledger.keys().find(key) != null);
-        mender = new Mender(tenure, cells, healthBag, pages, this::heardInPause);
-        leases = new Leases(tenure, cells, mender);
+                context,
+                peers,
+                submissions::answers,
+                key -> committedState.keys().find(key) != null);
+        recoveryHandler = new RecoveryHandler(context, cells, healthBag, pages, this::heardInPause);
+        leases = new Leases(context, cells, recoveryHandler);
         release = host.release();
-        changeover = new Changeover(tenure, release, participant, this::followPlan);
-        parcels = new ParcelReceiver(tenure, home, firings::arrived, changeover);
-        renameGuard = new RenameGuard(tenure, changeover);
-        handovers = new Handovers(tenure, peers, cells);
-        reads = new Reads(tenure);
-        explainer = new Explainer(tenure, participant, home, ledger.recent());
-        inspector = new Inspector(tenure, participant, firings, cells);
-        containment = new Containment(tenure, host, peers, home, firings);
+        planSwitch = new PlanSwitch(context, release, participant, this::followPlan);
+        parcels = new ParcelReceiver(context, home, firings::arrived, planSwitch);
+        renameGuard = new RenameGuard(context, planSwitch);
+        handovers = new Handovers(context, peers, cells);
+        reads = new Reads(context);
+        explainer = new Explainer(context, participant, home, committedState.recent());
+        inspector = new Inspector(context, participant, firings, cells);
+        errorContainment = new ErrorContainment(context, host, peers, home, firings);
         health = new LeaderHealth(
-                tenure, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
+                context, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
-    void takeOver(TookOver.Builder tookOver, Consumer<Mishap> onMishap, Consumer<Overhaul> overhauls) {
-        onOverhaul = overhauls;
-        tenure.agenda().onError((suspects, error) -> {
+    void takeOver(TookOver.Builder tookOver, Consumer<LeaderError> onLeaderError, Consumer<RecoveryOrder> overhauls) {
+        onRecovery = overhauls;
+        context.agenda().onError((suspects, error) -> {
             serving = false;
-            onMishap.accept(containment.leaderFailed(suspects, error));
+            onLeaderError.accept(errorContainment.leaderFailed(suspects, error));
         });
-        tenure.agenda().run(() -> {
-            tenure.quarantine().followAlarms();
-            tenure.log()
+        context.agenda().run(() -> {
+            context.quarantine().followAlarms();
+            context.log()
                     .record(Fact.newBuilder()
-                            .setTookOver(tookOver.setWallUs(tenure.loop().wallUs())));
-            tenure.log().afterCommit(() -> serving = true);
+                            .setTookOver(tookOver.setWallUs(context.loop().wallUs())));
+            context.log().afterCommit(() -> serving = true);
             participant.inherit();
-            tenure.rations().inherit(device -> tenure.state().device(device).booked());
+            context.batteryAdmission()
+                    .inherit(device -> context.state().device(device).booked());
             // The matches that the last leader left are seen before the clock, or anything else, can end them.
             firings.followPlan();
-            tenure.agenda().matchNow();
+            context.agenda().matchNow();
             followPlan();
-            tenure.ticker().start(this::tick);
+            context.ticker().start(this::tick);
         });
     }
 
     void dateInherited(long fromUs) {
-        tenure.agenda().run(() -> SlowCommits.dateInherited(tenure, fromUs));
+        context.agenda().run(() -> SlowCommits.dateInherited(context, fromUs));
     }
 
     void reportInherited(List<StaleVote> unreported) {
-        tenure.agenda().run(() -> StaleVotes.report(tenure, unreported));
+        context.agenda().run(() -> StaleVotes.report(context, unreported));
     }
 
     void stop() {
-        tenure.agenda().stop();
-        replies.abandon("the leader of " + tenure.building() + " changed");
+        context.agenda().stop();
+        replies.abandon("the leader of " + context.building() + " changed");
     }
 
-    Tenure tenure() {
-        return tenure;
+    LeaderContext context() {
+        return context;
     }
 
     /** Null unless the request's token has been revoked, or it brings what this shard's log may not hold yet. */
     private @Nullable ShardReply refusal(ShardRequest request) {
-        if (warrants.isVoid(request.getWarrant())) {
-            return Warrants.REVOKED;
+        if (revocations.isVoid(request.getWarrant())) {
+            return RevocationGuard.REVOKED;
         }
         Mend order = request.getMend();
         return (order.hasLoad() || order.hasLoadPage() || request.hasRestoreAudit())
                         && !release.isReadableAt(
-                                tenure.log().latestVersion(),
+                                context.log().latestVersion(),
                                 request.hasRestoreAudit() ? request.getRestoreAudit() : order)
-                ? Replies.unavailable(tenure.building() + " has yet to reach the backup's cluster version")
+                ? Replies.unavailable(context.building() + " has yet to reach the backup's cluster version")
                 : null;
     }
 
     long term() {
-        return tenure.logTerm();
+        return context.logTerm();
     }
 
     boolean isServing() {
@@ -228,44 +233,44 @@ final class ShardLeader {
     }
 
     void entryCommitted() {
-        tenure.agenda().run(tenure.log()::committed);
+        context.agenda().run(context.log()::committed);
     }
 
     void install(BuildingPlan plan, Predicate<String> droppable) {
-        Culprit.Input site = Culprit.site(plan.getVersion());
-        tenure.agenda().run(() -> tenure.agenda().actFor(() -> site, () -> {
-            if (!tenure.quarantine().holds(site)) {
-                changeover.install(plan, droppable);
+        ErrorSource.Input site = ErrorSource.site(plan.getVersion());
+        context.agenda().run(() -> context.agenda().actFor(() -> site, () -> {
+            if (!context.quarantine().holds(site)) {
+                planSwitch.install(plan, droppable);
             }
         }));
     }
 
     void fromGateway(String gateway, FromGateway message) {
-        long cameUs = tenure.steadyUs() - tenure.loop().waitedUs();
+        long cameUs = context.steadyUs() - context.loop().waitedUs();
         Runnable hearing =
                 () -> deferrable("the hearing of the cell " + message.getCell(), () -> hear(gateway, message, cameUs));
         cells.inTurn(message, () -> {
             if (message.getItemsCount() == 0) {
-                tenure.agenda().runQuietly(hearing);
+                context.agenda().runQuietly(hearing);
             } else {
-                tenure.agenda().run(hearing);
+                context.agenda().run(hearing);
             }
         });
     }
 
     private void hear(String gateway, FromGateway message, long cameUs) {
-        Overhaul order = message.hasHighWater() && serving && cells.isGatewayOf(message.getCell(), gateway)
-                ? mender.orderToPass(message.getCell(), message.getHighWater())
+        RecoveryOrder order = message.hasHighWater() && serving && cells.isGatewayOf(message.getCell(), gateway)
+                ? recoveryHandler.orderToPass(message.getCell(), message.getHighWater())
                 : null;
         if (order == null) {
             cells.receive(gateway, message, cameUs, leases);
         } else {
-            onOverhaul.accept(order);
+            onRecovery.accept(order);
         }
     }
 
     void fromNode(String node, PeerBatch batch) {
-        tenure.agenda().run(() -> {
+        context.agenda().run(() -> {
             if (batch.hasCut()) {
                 pages.cut(batch.getCut());
             }
@@ -275,28 +280,28 @@ final class ShardLeader {
 
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
-        tenure.agenda().run(() -> containment.serve(request, reply, () -> serve(request, reply)));
+        context.agenda().run(() -> errorContainment.serve(request, reply, () -> serve(request, reply)));
     }
 
     void readFailed(ShardRequest request, Throwable error, Consumer<ShardReply> reply) {
-        tenure.agenda().run(() -> containment.readFailed(request, error, reply));
+        context.agenda().run(() -> errorContainment.readFailed(request, error, reply));
     }
 
     /** An order that every replica would fail to apply must not reach the log. {@code then} has to end this leader, whose state is spent. */
-    void rehearse(ShardRequest request, Overhaul order, Runnable then) {
-        tenure.agenda()
-                .run(() -> containment.serve(request, order.reply(), () -> {
-                    long wallUs = tenure.loop().wallUs();
+    void rehearse(ShardRequest request, RecoveryOrder order, Runnable then) {
+        context.agenda()
+                .run(() -> errorContainment.serve(request, order.reply(), () -> {
+                    long wallUs = context.loop().wallUs();
                     ShardReply barred = refusal(request);
                     ShardReply refusal =
-                            barred != null ? barred : order.refusal(tenure.building(), tenure.state(), wallUs);
+                            barred != null ? barred : order.refusal(context.building(), context.state(), wallUs);
                     if (refusal != null) {
                         order.reply().accept(refusal);
                         return;
                     }
                     LogEntry entry = order.entry(
-                            tenure.building(), tenure.log().latestVersion(), term(), tenure.steadyUs(), wallUs);
-                    entry.getFactsList().forEach(fact -> tenure.state()
+                            context.building(), context.log().latestVersion(), term(), context.steadyUs(), wallUs);
+                    entry.getFactsList().forEach(fact -> context.state()
                             .apply(fact, entry.getFormat(), new ShardState.Listener() {}));
                     then.run();
                 }));
@@ -307,21 +312,21 @@ final class ShardLeader {
         if (refusal != null) {
             reply.accept(refusal);
         } else if (request.hasRoll()) {
-            warrants.follow(request.getRoll(), submissions, reply);
+            revocations.follow(request.getRoll(), submissions, reply);
         } else if (request.hasBar()) {
-            warrants.bar(request.getBar().getBarredList(), submissions, reply);
+            revocations.bar(request.getBar().getBarredList(), submissions, reply);
         } else if (request.hasStatus()) {
             health.status(status -> reply.accept(ShardReply.newBuilder()
                     .setStatus(status.setLeader(transport.self()))
                     .build()));
-        } else if (tenure.plan().source().getVersion() == 0) {
-            reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
-        } else if (request.hasSubmit() && tenure.isPaused()) {
-            reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
+        } else if (context.plan().source().getVersion() == 0) {
+            reply.accept(Replies.unavailable("the shard of " + context.building() + " has no site yet"));
+        } else if (request.hasSubmit() && context.isPaused()) {
+            reply.accept(Replies.unavailable(context.building() + " takes no transactions: " + context.halted()));
         } else if ((request.hasSubmit() || request.hasRead() || request.hasDump())
-                && tenure.duties().lapse() != null) {
+                && context.duties().lapse() != null) {
             reply.accept(Replies.unavailable(
-                    tenure.building() + " is halted: " + tenure.duties().lapse()));
+                    context.building() + " is halted: " + context.duties().lapse()));
         } else {
             switch (request.getKindCase()) {
                 case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);
@@ -337,29 +342,29 @@ final class ShardLeader {
                     renameGuard.notice(request.getRenameNotice(), reply);
                     firings.reviewAll();
                 }
-                case HAND_BACK -> new HandBacks(tenure, cells).request(request.getHandBack(), reply);
+                case HAND_BACK -> new HandBacks(context, cells).request(request.getHandBack(), reply);
                 case INSPECT -> inspector.inspect(request.getInspect(), reply);
-                case MEND -> mender.request(request.getMend(), reply);
+                case MEND -> recoveryHandler.request(request.getMend(), reply);
                 case DUMP -> reads.dump(request.getMostBytes(), reply);
                 case ACTIONS -> reads.actions(request.getActions(), reply);
                 case ACKNOWLEDGE -> {
                     health.acknowledge(request.getAcknowledge(), reply);
-                    if (tenure.quarantine().followAlarms()) {
+                    if (context.quarantine().followAlarms()) {
                         firings.followPlan();
                         controls.followPlan();
                     }
                 }
                 case SHELVE -> health.shelve(request.getShelve(), reply);
                 case RESTORE_AUDIT -> {
-                    tenure.log().record(Fact.newBuilder().setAuditRestored(request.getRestoreAudit()));
-                    tenure.log()
+                    context.log().record(Fact.newBuilder().setAuditRestored(request.getRestoreAudit()));
+                    context.log()
                             .afterCommit(() -> reply.accept(ShardReply.newBuilder()
                                     .setAudit(AuditPage.getDefaultInstance())
                                     .build()));
                 }
                 case RAISE -> {
-                    tenure.quarantine().raise(request.getRaise());
-                    tenure.log().afterCommit(() -> reply.accept(ShardReply.getDefaultInstance()));
+                    context.quarantine().raise(request.getRaise());
+                    context.log().afterCommit(() -> reply.accept(ShardReply.getDefaultInstance()));
                 }
                 default ->
                     reply.accept(ShardReply.newBuilder()
@@ -370,7 +375,7 @@ final class ShardLeader {
     }
 
     private void fromShard(String building, PeerMessage message) {
-        if (tenure.plan().source().getVersion() == 0) {
+        if (context.plan().source().getVersion() == 0) {
             return;
         }
         switch (message.getKindCase()) {
@@ -381,7 +386,7 @@ final class ShardLeader {
                 if (message.getProgress().getInternalError().isEmpty()) {
                     home.progress(building, message.getProgress());
                 } else {
-                    containment.branchFailed(building, message.getProgress());
+                    errorContainment.branchFailed(building, message.getProgress());
                 }
             }
             case CONCLUSION -> foreignStarts.hear(message.getConclusion());
@@ -389,8 +394,8 @@ final class ShardLeader {
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case SHIPMENT -> parcels.receive(building, message.getShipment());
             case RECEIPT -> home.parcels().received(building, message.getReceipt());
-            case FOLLOW -> feeds.follow(building, message.getFollow());
-            case FEED -> feeds.feed(building, message);
+            case FOLLOW -> bagFeeds.follow(building, message.getFollow());
+            case FEED -> bagFeeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());
             case KIND_NOT_SET -> {}
         }
@@ -406,8 +411,8 @@ final class ShardLeader {
     private void heardInPause(DeviceSpec device, GatewayItem item) {
         Sample sample = participant.devices().inPlan(device, item.getSample());
         long heardUpTo = firings.heardInPause(device, item.getIncarnation(), sample);
-        if (item.getIncarnation() == tenure.state().device(device.getName()).incarnation()) {
-            tenure.log()
+        if (item.getIncarnation() == context.state().device(device.getName()).incarnation()) {
+            context.log()
                     .afterCommit(() -> cells.send(device, ShardItem.newBuilder().setLogged(heardUpTo)));
         }
     }
@@ -415,7 +420,7 @@ final class ShardLeader {
     private void bagChanged(String bag) {
         firings.bagChanged(bag);
         controls.bagChanged(bag);
-        feeds.bagChanged(bag);
+        bagFeeds.bagChanged(bag);
     }
 
     private void stagesChanged(TxnId txn) {
@@ -423,7 +428,7 @@ final class ShardLeader {
     }
 
     private void followPlan() {
-        tenure.trace().renumber(tenure.plan().numbers());
+        context.trace().renumber(context.plan().numbers());
         cells.followPlan();
         participant.sweeps().followPlan();
         participant.devices().followPlan();
@@ -432,25 +437,25 @@ final class ShardLeader {
         firings.followPlan();
         controls.followPlan();
         inspector.followPlan();
-        mender.followPlan();
+        recoveryHandler.followPlan();
         handovers.followPlan();
     }
 
     private void logBooks(Booked.Builder booked) {
-        tenure.log().recordLazily(Fact.newBuilder().setBooked(booked));
+        context.log().recordLazily(Fact.newBuilder().setBooked(booked));
     }
 
     private void vital(String what, Runnable work) {
-        tenure.duties().run(new Culprit.Duty(what, true), work);
+        context.duties().run(new ErrorSource.Duty(what, true), work);
     }
 
     private void deferrable(String what, Runnable work) {
-        tenure.duties().run(new Culprit.Duty(what, false), work);
+        context.duties().run(new ErrorSource.Duty(what, false), work);
     }
 
     private void tick() {
-        tenure.ticker().briskIf(!tenure.quarantine().isEmpty());
-        vital("the watch for a suspended machine", tenure.suspensions()::look);
+        context.ticker().briskIf(!context.quarantine().isEmpty());
+        vital("the watch for a suspended machine", context.suspendDetector()::look);
         vital("the care of gateways' sessions", cells::tick);
         vital("the clock", clock::tick);
         vital("the bag health", healthBag::tick);
@@ -460,12 +465,12 @@ final class ShardLeader {
         deferrable("the watch for alarms", health::tick);
         deferrable("the work after then", followUps::tick);
         deferrable("the ending of holds", holdEndings::tick);
-        vital("the following of other buildings' bags", feeds::tick);
-        deferrable("the work on a new epoch", mender::tick);
-        deferrable("the change to a new site", changeover::tick);
+        vital("the following of other buildings' bags", bagFeeds::tick);
+        deferrable("the work on a new epoch", recoveryHandler::tick);
+        deferrable("the change to a new site", planSwitch::tick);
         deferrable("the handing over of devices", handovers::tick);
-        deferrable("the logging of waste", () -> tenure.rations().tick(this::logBooks));
-        vital("the keeping of time", tenure.log()::keepTime);
-        deferrable("the indexing of bags", tenure.indexer()::poll);
+        deferrable("the logging of waste", () -> context.batteryAdmission().tick(this::logBooks));
+        vital("the keeping of time", context.log()::keepTime);
+        deferrable("the indexing of bags", context.indexer()::poll);
     }
 }

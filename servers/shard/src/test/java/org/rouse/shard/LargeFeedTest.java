@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.shard.proto.StateImage;
-import org.rouse.shard.state.Allowance;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
+import org.rouse.shard.state.HeapQuota;
 
 /** A rule of building a reads a large bag of building b. */
 class LargeFeedTest {
@@ -126,8 +126,8 @@ class LargeFeedTest {
     }
 
     private void leaveRoomForAThousand() {
-        Allowance ample = new Allowance(Long.MAX_VALUE);
-        campus.heap = new Heap(Long.MAX_VALUE, ample, ample, ample, new Allowance(8 << 20));
+        HeapQuota ample = new HeapQuota(Long.MAX_VALUE);
+        campus.heapLimits = new HeapLimits(Long.MAX_VALUE, ample, ample, ample, new HeapQuota(8 << 20));
         List.of("a", "b").forEach(building -> campus.log(building).electAnother());
         campus.pass(500);
     }
@@ -155,7 +155,7 @@ class LargeFeedTest {
     }
 
     private List<EntryData> entries(String building) {
-        return Ledger.parse(
+        return CommittedState.parse(
                         StateImage.parser(),
                         campus.log(building)
                                 .shard()

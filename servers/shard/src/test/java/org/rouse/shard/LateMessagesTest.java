@@ -32,7 +32,7 @@ class LateMessagesTest {
                 .listen(
                         "shard/c",
                         campus.clock,
-                        (from, bytes) -> Ledger.parse(PeerBatch.parser(), bytes).getMessagesList().stream()
+                        (from, bytes) -> CommittedState.parse(PeerBatch.parser(), bytes).getMessagesList().stream()
                                 .filter(PeerMessage::hasProgress)
                                 .forEach(message -> heard.add(message.getProgress())));
     }

@@ -54,27 +54,28 @@ class ReplayedHoldTest {
     @Test
     void aNewLeaderWhoseDateIsAheadTakesNothingFromIt() {
         int format = Release.NEWEST_VERSION;
-        Ledger ledger = replay(format);
-        long endsUs = endsUs(ledger);
+        CommittedState committedState = replay(format);
+        long endsUs = endsUs(committedState);
 
-        ledger.apply(LogEntry.newBuilder()
+        committedState.apply(LogEntry.newBuilder()
                 .setFormat(format)
-                .addFacts(Fact.newBuilder().setTookOver(ledger.clock().takeOver()))
+                .addFacts(Fact.newBuilder().setTookOver(committedState.clock().takeOver()))
                 .build());
 
-        assertThat(endsUs(ledger)).as("the end after the take-over").isEqualTo(endsUs);
+        assertThat(endsUs(committedState)).as("the end after the take-over").isEqualTo(endsUs);
     }
 
     private static long endsUs(int format, Fact... later) {
         return endsUs(replay(format, later));
     }
 
-    private static long endsUs(Ledger ledger) {
-        return ActuatorHolds.endsUs(ledger.state().device("a/fan").holds().get(0), 100 * MINUTE_US);
+    private static long endsUs(CommittedState committedState) {
+        return ActuatorHolds.endsUs(
+                committedState.state().device("a/fan").holds().get(0), 100 * MINUTE_US);
     }
 
     /** The replica's date is a day ahead of the log's. */
-    private static Ledger replay(int format, Fact... later) {
+    private static CommittedState replay(int format, Fact... later) {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder()
                 .setBuilding("a")
                 .setVersion(1)
@@ -90,9 +91,9 @@ class ReplayedHoldTest {
                         .setEntry(Protos.data(new Entry(7, Tuple.point("v", Value.of(40)))))
                         .setLastsMs(30 * MINUTE_US / 1_000));
         TestCampus host = new TestCampus();
-        Ledger ledger = new Ledger("a", host.clock, host);
+        CommittedState committedState = new CommittedState("a", host.clock, host);
 
-        ledger.apply(LogEntry.newBuilder()
+        committedState.apply(LogEntry.newBuilder()
                 .setFormat(format)
                 .setWallUs(host.clock.wallUs() - 24 * 60 * MINUTE_US)
                 .addFacts(Fact.newBuilder().setInstalled(plan))
@@ -100,6 +101,6 @@ class ReplayedHoldTest {
                         .setDecided(Decided.newBuilder().setDecision(held).setSteadyUs(5 * MINUTE_US)))
                 .addAllFacts(List.of(later))
                 .build());
-        return ledger;
+        return committedState;
     }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Sample;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Sampled;
@@ -20,15 +20,15 @@ class RisingVersionTest {
     @CsvSource({"true, 0", "false, 1"})
     void theLeaderAppliesAFactAsItsFollowersDoWheneverTheVersionRises(boolean risesFirst, long overflows) {
         TestCampus campus = new TestCampus();
-        Ledger follower = new Ledger("a", campus.clock, campus);
+        CommittedState follower = new CommittedState("a", campus.clock, campus);
         AtomicInteger version = new AtomicInteger(2);
-        Tenure leader = new Tenure(
+        LeaderContext leader = new LeaderContext(
                 "a",
                 1,
                 campus.clock,
                 0,
                 new ShardState(),
-                campus.heap(),
+                campus.heapLimits(),
                 (entry, hurried) -> follower.apply(entry),
                 version::get,
                 bag -> {},

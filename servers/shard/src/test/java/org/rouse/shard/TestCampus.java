@@ -37,7 +37,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.PeerBatch;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -67,7 +67,7 @@ final class TestCampus implements ShardHost {
     private final Map<String, Transport.Receiver> mailboxes = new HashMap<>();
     private final Map<String, TestLog> logs = new HashMap<>();
     private final Map<String, TestGateway> gateways = new HashMap<>();
-    Heap heap = Heap.of(Long.MAX_VALUE);
+    HeapLimits heapLimits = HeapLimits.of(Long.MAX_VALUE);
     long betweenShardsUs = 300;
 
     /** The size of the largest message that one shard has sent another. */
@@ -308,8 +308,8 @@ final class TestCampus implements ShardHost {
     }
 
     @Override
-    public Heap heap() {
-        return heap;
+    public HeapLimits heapLimits() {
+        return heapLimits;
     }
 
     @Override

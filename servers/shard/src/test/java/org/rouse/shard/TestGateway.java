@@ -24,7 +24,7 @@ import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
-import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
@@ -108,7 +108,7 @@ final class TestGateway {
     /** The device says that its firmware is of this revision. */
     void boot(String device, int revision) {
         DeviceSpec spec = spec(device);
-        Nameplate nameplate = new Nameplate(Fittings.pointsDigest(spec), spec.getSettings(), BigInteger.ZERO)
+        Nameplate nameplate = new Nameplate(ConfigurationCheck.pointsDigest(spec), spec.getSettings(), BigInteger.ZERO)
                 .withRevision(revision, spec.getPointsCount());
         send(
                 device,

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
-import org.rouse.cli.asking.Together;
+import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -69,7 +69,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 List.of(times.now(), requireNonNull(times.until(Objects.requireNonNullElse(until, "0"), from))));
         RecordedPast past = new RecordedPast(client, inForce, from, to);
         List<ReplayScope> scopes = ReplayScope.between(inForce, edited);
-        List<ReplayRun.Difference> differences = Together.map(scopes, scope -> {
+        List<ReplayRun.Difference> differences = ParallelRequests.map(scopes, scope -> {
                     List<ReplayRun.Input> inputs = past.inputs(scope.bags());
                     Map<String, List<Tuple>> orders = past.ordersOfSettings(scope.bags());
                     Instant start = inputs.isEmpty() ? from : inputs.get(0).at();

@@ -24,27 +24,27 @@ final class ContendedChannel implements DataChannel {
 
     private final Agenda agenda;
     private final RandomGenerator random;
-    private final Earshot earshot;
+    private final CarrierSense carrierSense;
     /** Those that are about to begin, are on the air, or ended during a check that is still running. */
     private final List<Transmission> recent = new ArrayList<>();
 
     private long busyUntilUs = Long.MIN_VALUE;
     private long busyUs;
 
-    ContendedChannel(Agenda agenda, RandomGenerator random, Earshot earshot) {
+    ContendedChannel(Agenda agenda, RandomGenerator random, CarrierSense carrierSense) {
         this.agenda = agenda;
         this.random = random;
-        this.earshot = earshot;
+        this.carrierSense = carrierSense;
     }
 
     @Override
     public Transmitter gateway() {
-        return new Contender(new Earshot.AtGateway());
+        return new Contender(new CarrierSense.AtGateway());
     }
 
     @Override
     public Transmitter onPath(long hardwareId, int place) {
-        return new Contender(new Earshot.OnPath(hardwareId, place));
+        return new Contender(new CarrierSense.OnPath(hardwareId, place));
     }
 
     @Override
@@ -53,11 +53,11 @@ final class ContendedChannel implements DataChannel {
     }
 
     /** Whether a check that ends now has sensed anything. */
-    private boolean seemsBusyAt(Earshot.Position position) {
+    private boolean seemsBusyAt(CarrierSense.Position position) {
         long nowUs = agenda.nowUs();
         recent.removeIf(transmission -> transmission.endUs <= nowUs - CHECK_US);
         for (Transmission transmission : recent) {
-            if (transmission.startUs < nowUs && earshot.sense(position, transmission.from)) {
+            if (transmission.startUs < nowUs && carrierSense.sense(position, transmission.from)) {
                 return true;
             }
         }
@@ -65,7 +65,7 @@ final class ContendedChannel implements DataChannel {
     }
 
     /** Transmissions begin in the order in which they come here. */
-    private Transmission begin(Earshot.Position from, long startUs, long endUs) {
+    private Transmission begin(CarrierSense.Position from, long startUs, long endUs) {
         Transmission next = new Transmission(from, startUs, endUs);
         for (Transmission earlier : recent) {
             if (earlier.endUs > startUs) {
@@ -80,12 +80,12 @@ final class ContendedChannel implements DataChannel {
     }
 
     private static final class Transmission {
-        final Earshot.Position from;
+        final CarrierSense.Position from;
         final long startUs;
         final long endUs;
         boolean collided;
 
-        Transmission(Earshot.Position from, long startUs, long endUs) {
+        Transmission(CarrierSense.Position from, long startUs, long endUs) {
             this.from = from;
             this.startUs = startUs;
             this.endUs = endUs;
@@ -95,10 +95,10 @@ final class ContendedChannel implements DataChannel {
     private record Queued(long sinceUs, long startByUs, long airtimeUs, Hop hop) {}
 
     private final class Contender implements Transmitter {
-        private final Earshot.Position position;
+        private final CarrierSense.Position position;
         private final ArrayDeque<Queued> queue = new ArrayDeque<>(1);
 
-        Contender(Earshot.Position position) {
+        Contender(CarrierSense.Position position) {
             this.position = position;
         }
 

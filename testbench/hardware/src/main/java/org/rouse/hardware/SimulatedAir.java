@@ -45,7 +45,7 @@ final class SimulatedAir {
         this.format = FrameFormat.of(radio);
         this.data = switch (radio.access()) {
             case QUEUE -> new QueuedChannel(agenda);
-            case CSMA -> new ContendedChannel(agenda, random, new Earshot(seed, radio.hidden()));
+            case CSMA -> new ContendedChannel(agenda, random, new CarrierSense(seed, radio.hidden()));
         };
     }
 

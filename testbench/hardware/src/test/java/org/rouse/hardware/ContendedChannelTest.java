@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.device.Board;
-import org.rouse.hardware.Earshot.OnPath;
+import org.rouse.hardware.CarrierSense.OnPath;
 import org.rouse.platform.VirtualClock;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
@@ -95,17 +95,17 @@ class ContendedChannelTest {
 
     @Test
     void hiddenPairsAreMutualHaveTheirShareAndFollowTheSeed() {
-        Earshot earshot = new Earshot(7, 0.3);
+        CarrierSense carrierSense = new CarrierSense(7, 0.3);
         int hidden = 0;
         int unlikeNextSeed = 0;
         for (int a = 0; a < 100; a++) {
             for (int b = 100; b < 200; b++) {
                 OnPath one = new OnPath(ProbedCell.id(a / 2), a % 2);
                 OnPath other = new OnPath(ProbedCell.id(b / 2), b % 2);
-                boolean sense = earshot.sense(one, other);
-                assertThat(new Earshot(7, 0.3).sense(other, one)).isEqualTo(sense);
+                boolean sense = carrierSense.sense(one, other);
+                assertThat(new CarrierSense(7, 0.3).sense(other, one)).isEqualTo(sense);
                 hidden += sense ? 0 : 1;
-                unlikeNextSeed += sense == new Earshot(8, 0.3).sense(one, other) ? 0 : 1;
+                unlikeNextSeed += sense == new CarrierSense(8, 0.3).sense(one, other) ? 0 : 1;
             }
         }
         assertThat(hidden).isCloseTo(3_000, within(150));
@@ -178,7 +178,7 @@ class ContendedChannelTest {
     /** A channel on which every backoff is the longest allowed. */
     private DataChannel slowest(double hidden) {
         RandomGenerator allOnes = () -> -1L;
-        return new ContendedChannel(agenda, allOnes, new Earshot(1, hidden));
+        return new ContendedChannel(agenda, allOnes, new CarrierSense(1, hidden));
     }
 
     private void transmit(DataChannel.Transmitter radio, long atUs, long airtimeUs, String name) {

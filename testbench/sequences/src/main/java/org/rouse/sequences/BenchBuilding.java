@@ -22,7 +22,7 @@ import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.proto.LogEntry;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 import org.rouse.shard.state.ShardState;
 
 /** A real shard as the only member of its group, with its log in memory and its cells on the bench. */
@@ -36,7 +36,7 @@ final class BenchBuilding implements ShardHost, Transport, Replica {
     private final BenchSite site;
     private final Map<String, BenchCell> cells = new LinkedHashMap<>();
     private final Map<String, Receiver> mailboxes = new HashMap<>();
-    private final Heap heap = Heap.of(Runtime.getRuntime().maxMemory());
+    private final HeapLimits heapLimits = HeapLimits.of(Runtime.getRuntime().maxMemory());
     private long index;
     private ShardState committed = new ShardState();
 
@@ -133,8 +133,8 @@ final class BenchBuilding implements ShardHost, Transport, Replica {
     }
 
     @Override
-    public Heap heap() {
-        return heap;
+    public HeapLimits heapLimits() {
+        return heapLimits;
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.rouse.device.BoardCondition;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.DeviceLog;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.Provisioning;
@@ -23,7 +23,7 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** What lasts of a device through a power cut: its sensors' room, its outputs, and a memory that needs no flash. */
-final class BenchChassis implements Chassis, ChangeLog {
+final class BenchChassis implements BoardServices, ChangeLog {
     /** A frame on the shortest path. */
     private static final int PAYLOAD_BYTES = 80;
 

@@ -16,7 +16,7 @@ import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
-import org.rouse.gateway.cell.Translation;
+import org.rouse.gateway.cell.MessageTranslator;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.GatewayItem;
@@ -85,7 +85,7 @@ final class BenchFirmware {
         if (item.hasWelcome() && memory.isBlank()) {
             Welcome welcome = item.getWelcome();
             chassis.write(new Change.Joined(
-                    item.getDevice(), welcome.getIncarnation(), item.getFloor(), Translation.tuples(welcome)));
+                    item.getDevice(), welcome.getIncarnation(), item.getFloor(), MessageTranslator.tuples(welcome)));
             sampler.start();
         }
         if (memory.isBlank()) {
@@ -141,7 +141,7 @@ final class BenchFirmware {
     /** Nothing is lost on the way, so no sample need be kept. */
     private void report() {
         while (reported < memory.backlog().newest()) {
-            for (Sample sample : Translation.samples(memory.backlog().report(reported, 0, sampler.nowMs()))) {
+            for (Sample sample : MessageTranslator.samples(memory.backlog().report(reported, 0, sampler.nowMs()))) {
                 boolean isBoot = sample.getKind() == Sample.Kind.BOOT;
                 shard.accept(GatewayItem.newBuilder()
                         .setSample(
@@ -159,7 +159,7 @@ final class BenchFirmware {
     /** False if the part must be judged again. */
     private boolean answer(Prepare prepare) {
         Verdict verdict =
-                voter.prepare(prepare.getNumber(), prepare.getAsk(), Translation.ops(prepare.getOpsList()), true);
+                voter.prepare(prepare.getNumber(), prepare.getAsk(), MessageTranslator.ops(prepare.getOpsList()), true);
         if (!(verdict instanceof Verdict.Declined declined)) {
             voteOn(prepare.getNumber());
         } else if (declined.answer() == Uplink.Answer.RETRY) {

@@ -169,7 +169,7 @@ final class Expectations {
     }
 
     private List<Tuple> read(String bag, Predicate<Tuple> fits) {
-        return site.building(Names.building(bag)).committed().shelves().entries(bag).stream()
+        return site.building(Names.building(bag)).committed().shardBags().entries(bag).stream()
                 .map(Entry::tuple)
                 .filter(fits)
                 .limit(MOST_SHOWN)

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.messages.proto.BuildingPlan;
@@ -48,7 +48,7 @@ final class SitePlans {
         this.site = site;
         PlanCompiler.compile(site, 1, List.of(), List.of(), List.of())
                 .changedPlans()
-                .forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+                .forEach(stored -> plans.put(stored.getBuilding(), Compression.plan(stored)));
         for (StoreBag bag : site.bags()) {
             if (bag.derivation() instanceof WeeklySchedule schedule) {
                 minutes.or(ScheduleText.minutesOfTheHour(schedule.toString()));

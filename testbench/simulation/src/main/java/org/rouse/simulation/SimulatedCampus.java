@@ -41,7 +41,7 @@ import org.rouse.platform.VirtualClock;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Request;
@@ -88,11 +88,11 @@ public final class SimulatedCampus implements Cluster {
             VirtualClock clock,
             Scenario scenario,
             Protocol protocol,
-            Sizes sizes,
+            LogSizes logSizes,
             Recorder recorder,
             LockObserver locks,
             Consumer<Decision> decisions) {
-        this(clock, scenario, protocol, sizes, recorder, locks, decisions, Map.of(), id -> new MemoryFlash());
+        this(clock, scenario, protocol, logSizes, recorder, locks, decisions, Map.of(), id -> new MemoryFlash());
     }
 
     /** For devices that were installed earlier: their cells' secrets, and their flash by hardware id. */
@@ -100,7 +100,7 @@ public final class SimulatedCampus implements Cluster {
             VirtualClock clock,
             Scenario scenario,
             Protocol protocol,
-            Sizes sizes,
+            LogSizes logSizes,
             Recorder recorder,
             LockObserver locks,
             Consumer<Decision> decisions,
@@ -114,7 +114,7 @@ public final class SimulatedCampus implements Cluster {
         random.nextBytes(campusSecret);
         this.network = new SimulatedNetwork(clock, random.split(), Wan.of(scenario));
         buildCells(random.split(), recorder, locks, flash);
-        buildCoordinators(random.split(), sizes, recorder, decisions);
+        buildCoordinators(random.split(), logSizes, recorder, decisions);
         buildGateways(random.split(), protocol);
         this.client = new SimulatedClient(clock, List.copyOf(coordinators.values()), scenario.site());
     }
@@ -135,12 +135,12 @@ public final class SimulatedCampus implements Cluster {
     }
 
     private void buildCoordinators(
-            SplittableRandom random, Sizes sizes, Recorder recorder, Consumer<Decision> decisions) {
+            SplittableRandom random, LogSizes logSizes, Recorder recorder, Consumer<Decision> decisions) {
         List<String> names = IntStream.rangeClosed(1, scenario.settings().coordinators())
                 .mapToObj(Play::coordinator)
                 .toList();
         NodeSettings settings = new NodeSettings(
-                        names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes)
+                        names, scenario.settings().replicas(), TokenGrant.hash("never used"), logSizes)
                 .withPlaces(Wan.of(scenario).places());
         for (String name : names) {
             coordinators.put(

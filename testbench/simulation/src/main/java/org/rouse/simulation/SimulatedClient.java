@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.rouse.coordinator.ClusterStatus;
-import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
@@ -48,7 +48,7 @@ final class SimulatedClient {
     CompletableFuture<InstalledSite> apply(SiteFiles files, long base) {
         return ask(
                 healthy(),
-                node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), Consent.ALL));
+                node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), EditWaivers.ALL));
     }
 
     CompletableFuture<ClusterStatus> status() {

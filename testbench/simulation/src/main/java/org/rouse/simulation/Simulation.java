@@ -19,7 +19,7 @@ import org.rouse.record.MemoryRecorder;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordMerge;
 import org.rouse.record.RunRecord;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.play.Play;
@@ -48,7 +48,7 @@ public final class Simulation {
         this.scenario = scenario;
         this.clock = new VirtualClock(firstWallUs);
         this.campus = new SimulatedCampus(
-                clock, scenario, protocol, economy.sizes(), recorder, this::lockChanged, this::decided);
+                clock, scenario, protocol, economy.logSizes(), recorder, this::lockChanged, this::decided);
         this.play = new Play(clock, scenario, campus, recorder, Play.Label.of("sim", protocol), progress);
         decisionsLeft = economy.hasty() ? MOST_HASTY_DECISIONS : Long.MAX_VALUE;
         if (economy.hasty()) {
@@ -60,10 +60,10 @@ public final class Simulation {
     /**
      * How a test gets much from a short run.
      *
-     * @param sizes small ones make it meet snapshots and new log segments
+     * @param logSizes small ones make it meet snapshots and new log segments
      * @param hasty see {@link Play#hasten}. Such a run is small, so its replicas are also compared whole.
      */
-    public record Economy(Sizes sizes, boolean hasty) {}
+    public record Economy(LogSizes logSizes, boolean hasty) {}
 
     /** Plays a scenario folder, with its own seed unless one is given, and writes the record and its report. */
     public static Report run(
@@ -93,7 +93,7 @@ public final class Simulation {
      */
     public static RunRecord run(
             Scenario scenario, Protocol protocol, Consumer<Progress> progress, Consumer<SimulatedCampus> atZero) {
-        return run(scenario, protocol, new Economy(Sizes.DEFAULT, false), progress, atZero);
+        return run(scenario, protocol, new Economy(LogSizes.DEFAULT, false), progress, atZero);
     }
 
     public static RunRecord run(
@@ -119,7 +119,7 @@ public final class Simulation {
     /** With other constants for the radio scheduler, on a scenario that reads no clock. */
     public static RunRecord run(Scenario scenario, Tuning tuning) {
         Simulation simulation =
-                new Simulation(scenario, Protocol.WAKE_AWARE, new Economy(Sizes.DEFAULT, false), progress -> {}, 0);
+                new Simulation(scenario, Protocol.WAKE_AWARE, new Economy(LogSizes.DEFAULT, false), progress -> {}, 0);
         simulation.campus.tune(tuning);
         return simulation.play(0, campus -> {});
     }

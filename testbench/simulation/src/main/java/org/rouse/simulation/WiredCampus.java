@@ -19,7 +19,7 @@ import org.rouse.platform.VirtualClock;
 import org.rouse.proxy.EquipmentHost;
 import org.rouse.record.FaultLine;
 import org.rouse.record.Recorder;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
@@ -66,7 +66,7 @@ public final class WiredCampus {
                 clock,
                 new Scenario(files, site, settings, links, List.of(), List.of()),
                 Protocol.WAKE_AWARE,
-                Sizes.DEFAULT,
+                LogSizes.DEFAULT,
                 recorder,
                 LockObserver.NONE,
                 decisions);

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.UnavailableException;
-import org.rouse.coordinator.mending.Backups;
+import org.rouse.coordinator.recovery.Backups;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.RenameNotice;
@@ -160,7 +160,7 @@ class DisabledThroughEditsTest {
                 RULES,
                 Map.of("b1/a/co2", "b1/b/co2", "b1/a/fan", "b1/b/fan", "b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
 
-        assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), Consent.ALL)))
+        assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), EditWaivers.ALL)))
                 .hasMessageContaining("plan it again");
         assertThat(disabledRules()).containsExactly("purge:b1/a");
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.hardware.Flash;
 import org.rouse.hardware.MemoryFlash;
@@ -68,7 +68,7 @@ final class EditedCampus extends OperatedCampus {
     }
 
     CompletableFuture<InstalledSite> apply(SiteFiles files, boolean abandons) {
-        return node().apply(files, "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE);
+        return node().apply(files, "ann", "an edit", 0, List.of(), abandons ? EditWaivers.ALL : EditWaivers.NONE);
     }
 
     void commit(String lines) {

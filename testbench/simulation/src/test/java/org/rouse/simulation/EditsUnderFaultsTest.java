@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Outcome;
@@ -106,7 +106,12 @@ class EditsUnderFaultsTest {
             CompletableFuture<?> mayFail = plant.campus
                     .node(Play.coordinator(1 + random.nextInt(3)))
                     .map(node -> node.apply(
-                            plant.files(), "ann", "an edit", 0, List.of(), abandons ? Consent.ALL : Consent.NONE))
+                            plant.files(),
+                            "ann",
+                            "an edit",
+                            0,
+                            List.of(),
+                            abandons ? EditWaivers.ALL : EditWaivers.NONE))
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
@@ -110,11 +110,11 @@ class EditsUnderRulesTest {
                             "an edit",
                             0,
                             List.of(),
-                            new Consent(random.nextBoolean(), List.of("*"), List.of("*"))))
+                            new EditWaivers(random.nextBoolean(), List.of("*"), List.of("*"))))
                     .orElse(CompletableFuture.completedFuture(null));
             plant.pass(40);
             if (!mayFail.isDone() || mayFail.isCompletedExceptionally() || mayFail.join() == null) {
-                plant.await(plant.node().apply(plant.files(), "ann", "an edit", 0, List.of(), Consent.ALL));
+                plant.await(plant.node().apply(plant.files(), "ann", "an edit", 0, List.of(), EditWaivers.ALL));
             }
             fitting.run();
             plant.pass(60);

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.hardware.MemoryFlash;
@@ -39,7 +39,7 @@ class HarmfulEditTest {
             when; rd {z}/smoke ("alarm", true)
             do; put {z}/fan-* ("speed", 0); put b2/vent ("open", 1); end
             """;
-    private static final Consent DISARM = new Consent(false, List.of("smoke"), List.of());
+    private static final EditWaivers DISARM = new EditWaivers(false, List.of("smoke"), List.of());
 
     private final EditedCampus site = new EditedCampus(files("", ""), id -> new MemoryFlash());
 
@@ -59,8 +59,8 @@ class HarmfulEditTest {
             })
     void anEditThatDisarmsASafetyRuleIsRefusedAndTheRuleGoesOnWorking(String was, String is, String why) {
         SiteFiles edit = files(was, is);
-        assertRefused(edit, Consent.NONE, "the safety rule smoke:b1/lab", why);
-        assertRefused(edit, new Consent(true, List.of("smok", "other:*"), List.of("*")), "--disarm smoke:b1/lab");
+        assertRefused(edit, EditWaivers.NONE, "the safety rule smoke:b1/lab", why);
+        assertRefused(edit, new EditWaivers(true, List.of("smok", "other:*"), List.of("*")), "--disarm smoke:b1/lab");
 
         site.sample("b1/lab/smoke", "alarm", Value.of(true));
         assertThat(site.tuples("b1/lab/fan-a")).containsExactly("(\"speed\", 0)");
@@ -82,7 +82,7 @@ class HarmfulEditTest {
                 "b1/bell,.*\\n|''"
             })
     void anEditThatDoesNeitherNeedsNoConsent(String was, String is) {
-        assertThat(apply(files(was, is), Consent.NONE).changed()).isTrue();
+        assertThat(apply(files(was, is), EditWaivers.NONE).changed()).isTrue();
         assertThat(site.alarms("b1", "discarded")).isEmpty();
     }
 
@@ -91,7 +91,7 @@ class HarmfulEditTest {
         apply(files("number,100,80", "number,90,80"), DISARM);
         site.pass(5);
 
-        apply(files("", ""), Consent.NONE);
+        apply(files("", ""), EditWaivers.NONE);
         site.pass(20);
         site.sample("b1/lab/smoke", "alarm", Value.of(true));
 
@@ -103,8 +103,8 @@ class HarmfulEditTest {
         site.device("b1/lab/fan-b", Action.JAM, true);
         site.pass(120);
 
-        assertRefused(files("number,200", "number,190"), Consent.NONE, "b1/lab/fan-b would take no part");
-        assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), Consent.NONE).changed())
+        assertRefused(files("number,200", "number,190"), EditWaivers.NONE, "b1/lab/fan-b would take no part");
+        assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), EditWaivers.NONE).changed())
                 .isTrue();
     }
 
@@ -113,10 +113,10 @@ class HarmfulEditTest {
         String clear = RULES.substring(RULES.indexOf("rule"))
                 .replace("smoke for", "clear for")
                 .replace("true", "false");
-        apply(files("bag b1/notes", "bag b1/notes\n" + clear), Consent.NONE);
+        apply(files("bag b1/notes", "bag b1/notes\n" + clear), EditWaivers.NONE);
 
-        assertRefused(files("rule smoke", "rule clear"), Consent.NONE, "smoke:b1/lab would be disarmed");
-        assertRefused(files("rule smoke", "rule fire"), Consent.NONE, "would be disarmed");
+        assertRefused(files("rule smoke", "rule clear"), EditWaivers.NONE, "smoke:b1/lab would be disarmed");
+        assertRefused(files("rule smoke", "rule fire"), EditWaivers.NONE, "would be disarmed");
     }
 
     @Test
@@ -124,9 +124,9 @@ class HarmfulEditTest {
         SiteFiles each = files(
                 "bag b1/notes",
                 "bag b1/notes\nrule stop for device d in b1/lab/fan-*; priority safety; when; rd b1/notes (1); do; put {d} (\"speed\", 0); end");
-        apply(each, Consent.NONE);
+        apply(each, EditWaivers.NONE);
 
-        assertThat(apply(edited(each, "(fan-b,b1/gw.*),no", "$1,yes"), Consent.NONE)
+        assertThat(apply(edited(each, "(fan-b,b1/gw.*),no", "$1,yes"), EditWaivers.NONE)
                         .changed())
                 .isTrue();
     }
@@ -138,16 +138,16 @@ class HarmfulEditTest {
                 "bag b1/notes",
                 "bag b1/notes\nrule panic; priority safety; when; rd b1/bell (\"panic\", true); do; put b1/notes (1); end");
 
-        assertThat(apply(edit, Consent.NONE).changed()).isTrue();
+        assertThat(apply(edit, EditWaivers.NONE).changed()).isTrue();
     }
 
     @Test
     void aDeviceThatHasNeverJoinedMayBeChanged() {
         SiteFiles planned =
                 EditedCampus.files("b1/lab/fan-z,speed,actuator,number,100,0,,\n" + POINTS, RULES, Map.of());
-        apply(edited(planned, "", ""), Consent.NONE);
+        apply(edited(planned, "", ""), EditWaivers.NONE);
 
-        assertThat(apply(edited(planned, "number,100,0", "number,90,0"), Consent.NONE)
+        assertThat(apply(edited(planned, "number,100,0", "number,90,0"), EditWaivers.NONE)
                         .changed())
                 .isTrue();
     }
@@ -168,11 +168,11 @@ class HarmfulEditTest {
         site.sample("b1/bell", "call", Value.of(3));
         SiteFiles edit = files(was, is);
 
-        assertRefused(edit, Consent.NONE, bag + " would lose 1 tuple, " + tuple, "--drop-tuples " + bag);
-        assertRefused(edit, new Consent(true, List.of("*"), List.of("b1/notes", "b2/*")), bag);
+        assertRefused(edit, EditWaivers.NONE, bag + " would lose 1 tuple, " + tuple, "--drop-tuples " + bag);
+        assertRefused(edit, new EditWaivers(true, List.of("*"), List.of("b1/notes", "b2/*")), bag);
         assertThat(site.tuples(bag)).contains(tuple);
 
-        apply(edit, new Consent(false, List.of(), List.of(bag)));
+        apply(edit, new EditWaivers(false, List.of(), List.of(bag)));
         assertThat(site.alarms("b1", "discarded")).singleElement().satisfies(alarm -> assertThat(alarm.getText())
                 .contains(bag + " has lost 1 tuple, " + tuple));
     }
@@ -198,11 +198,11 @@ class HarmfulEditTest {
         site.pass(5);
         site.campus.fault(Target.COORDINATOR, leader, Action.KILL, false);
         site.pass(20);
-        apply(replaced(edit, "\"speed\", 0", "\"speed\", 1"), new Consent(false, List.of(), List.of("*")));
+        apply(replaced(edit, "\"speed\", 0", "\"speed\", 1"), new EditWaivers(false, List.of(), List.of("*")));
         assertThat(site.tuples(keptIn)).containsExactly(tuple);
 
         site.commit("get " + keptIn + " " + tuple);
-        apply(edit, Consent.NONE);
+        apply(edit, EditWaivers.NONE);
         assertThat(site.ask(
                                 "b1",
                                 ShardRequest.newBuilder()
@@ -215,14 +215,14 @@ class HarmfulEditTest {
     void aBagThatWasKeptHasItsTuplesWhenTheSiteHasItAgain() {
         commitBehindTheLook(files("bag b1/hours.*", ""), "put b1/hours (\"fan\", 3)");
 
-        apply(files("", ""), Consent.NONE);
+        apply(files("", ""), EditWaivers.NONE);
 
         assertThat(site.tuples("b1/hours")).containsExactly("(\"pump\", 0)", "(\"fan\", 3)");
     }
 
     /** The edit also removes a bag of b2, whose answer is held up, so the commit comes after the look at b1 and before the change. */
     private void commitBehindTheLook(SiteFiles edit, String lines) {
-        apply(files("bag b1/notes", "bag b1/notes\nbag b2/spare"), Consent.NONE);
+        apply(files("bag b1/notes", "bag b1/notes\nbag b2/spare"), EditWaivers.NONE);
         site.campus.network().meddle((from, mailbox) -> List.of(mailbox.equals("returns/b2") ? 2_000_000L : 0L));
         CompletableFuture<InstalledSite> applied = site.apply(edit, false);
         site.passMs(200);
@@ -233,35 +233,35 @@ class HarmfulEditTest {
 
     @Test
     void goingBackToAnEarlierVersionIsJudgedAsAnyEditIs() {
-        apply(files("bag b1/notes", "bag b1/notes\nbag b1/log"), Consent.NONE);
+        apply(files("bag b1/notes", "bag b1/notes\nbag b1/log"), EditWaivers.NONE);
         site.commit("put b1/log (1); put b1/log (2)");
 
-        assertRefused(site.await(site.node().source(1)), Consent.NONE, "b1/log would lose 2 tuples");
+        assertRefused(site.await(site.node().source(1)), EditWaivers.NONE, "b1/log would lose 2 tuples");
     }
 
     @Test
     void anEditOfWhatABagOrAPointStartsWithIsToldToChangeNothing() {
         InstalledSite applied = apply(
                 edited(files("\"pump\", 0", "\"pump\", 1"), "lamp,actuator,number,9,0", "lamp,actuator,number,9,5"),
-                Consent.NONE);
+                EditWaivers.NONE);
 
         assertThat(applied.warnings())
                 .anyMatch(warning -> warning.startsWith("b1/hours keeps the tuples that it has"))
                 .anyMatch(warning -> warning.startsWith("lamp of b1/desk keeps its value"));
-        assertThat(apply(files("\"pump\", 0", "\"pump\", 1"), Consent.NONE).warnings())
+        assertThat(apply(files("\"pump\", 0", "\"pump\", 1"), EditWaivers.NONE).warnings())
                 .noneMatch(warning -> warning.contains("b1/hours"));
     }
 
-    private void assertRefused(SiteFiles edit, Consent consent, String... why) {
+    private void assertRefused(SiteFiles edit, EditWaivers editWaivers, String... why) {
         long before = site.node().siteVersion();
-        assertThatThrownBy(() -> apply(edit, consent))
+        assertThatThrownBy(() -> apply(edit, editWaivers))
                 .hasRootCauseInstanceOf(MistakeException.class)
                 .hasMessageContainingAll(why);
         assertThat(site.node().siteVersion()).isEqualTo(before);
     }
 
-    private InstalledSite apply(SiteFiles files, Consent consent) {
-        return site.await(site.node().apply(files, "ann", "an edit", 0, List.of(), consent));
+    private InstalledSite apply(SiteFiles files, EditWaivers editWaivers) {
+        return site.await(site.node().apply(files, "ann", "an edit", 0, List.of(), editWaivers));
     }
 
     private static SiteFiles files(String was, String is) {

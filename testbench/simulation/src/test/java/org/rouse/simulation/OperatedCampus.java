@@ -25,7 +25,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.VirtualClock;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.MemoryRecorder;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.rules.Names;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
@@ -55,7 +55,7 @@ class OperatedCampus {
                 clock,
                 new Scenario(files, site, Settings.of(1, Duration.ZERO, Duration.ZERO), links, List.of(), List.of()),
                 Protocol.WAKE_AWARE,
-                Sizes.DEFAULT,
+                LogSizes.DEFAULT,
                 recorder,
                 LockObserver.NONE,
                 seen -> {},

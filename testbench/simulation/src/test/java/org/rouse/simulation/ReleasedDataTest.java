@@ -16,9 +16,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
-import org.rouse.coordinator.mending.BackupReader;
-import org.rouse.coordinator.mending.Backups;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
@@ -77,7 +77,7 @@ class ReleasedDataTest {
         assertThat(stored.node().token(porter)).map(TokenGrant::role).contains(TokenGrant.Role.OPERATOR);
         assertThat(stored.node().token(Credentials.readToken(stored.folder.resolve("credentials/client"))))
                 .contains(TokenGrant.FIRST);
-        assertThat(stored.await(new Repairs(stored.node()).unit("b2/hall/sign")))
+        assertThat(stored.await(new RecoveryOrders(stored.node()).unit("b2/hall/sign")))
                 .isEqualTo(2);
     }
 
@@ -185,7 +185,7 @@ class ReleasedDataTest {
 
         assertStoreBagsAreWhole();
         assertThat(stored.tuples("b2/hall/shelf")).containsExactly("(\"box\", 1)", "(\"box\", 5)");
-        assertThat(stored.await(new Repairs(stored.node()).unit("b2/hall/sign")))
+        assertThat(stored.await(new RecoveryOrders(stored.node()).unit("b2/hall/sign")))
                 .isEqualTo(2);
     }
 

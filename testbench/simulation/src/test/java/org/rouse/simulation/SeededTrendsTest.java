@@ -27,7 +27,7 @@ import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.simulation.play.Play;
 import org.rouse.tuples.Value;
@@ -51,7 +51,7 @@ class SeededTrendsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void trendsShowWhatTheHardwareDidAndAGapWhereNobodyCouldSee(long seed, @TempDir Path folder) throws IOException {
-        Workshop shop = new Workshop(folder, new Sizes(4 << 10, 4 << 10, 200_000, 8 << 10));
+        Workshop shop = new Workshop(folder, new LogSizes(4 << 10, 4 << 10, 200_000, 8 << 10));
         SplittableRandom random = new SplittableRandom(seed);
         long sinceUs = shop.clock.wallUs();
         for (int step = 1; step <= 40; step++) {
@@ -101,7 +101,7 @@ class SeededTrendsTest {
 
     @Test
     void aValueThatHasNotChangedForDaysIsStillShownAndAPauseIsAGap(@TempDir Path folder) throws IOException {
-        Workshop shop = new Workshop(folder, new Sizes(4 << 10, 1, 200_000, 8 << 10));
+        Workshop shop = new Workshop(folder, new LogSizes(4 << 10, 1, 200_000, 8 << 10));
         shop.sample("b1/co2", "ppm", 777);
         shop.stepClocks(Duration.ofDays(5));
         shop.commit("put b1/notes (1)");

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Reason;
@@ -207,6 +207,6 @@ class SequenceEditsTest {
 
         assertThat(PlanCompiler.compile(site, 1, List.of(), List.of(), List.of())
                         .changedPlans())
-                .anyMatch(plan -> !Release.CURRENT.isReadableAt(3, Packing.plan(plan)));
+                .anyMatch(plan -> !Release.CURRENT.isReadableAt(3, Compression.plan(plan)));
     }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.UnavailableException;
-import org.rouse.coordinator.mending.Backups;
+import org.rouse.coordinator.recovery.Backups;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;

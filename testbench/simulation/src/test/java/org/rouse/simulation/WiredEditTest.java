@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Decision;
@@ -102,12 +102,12 @@ class WiredEditTest {
     @Test
     void equipmentGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
         assertThatThrownBy(() -> site.await(
-                        site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE)))
+                        site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.NONE)))
                 .hasMessageContaining("its present gateway could still write that after the move");
 
         drive.refusesWrites = false;
         site.pass(30);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.NONE));
     }
 
     @Test
@@ -116,11 +116,11 @@ class WiredEditTest {
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 1m");
 
-        assertThatThrownBy(() ->
-                        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE)))
+        assertThatThrownBy(() -> site.await(
+                        site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), EditWaivers.NONE)))
                 .hasMessageContaining("would end so brief a hold");
         site.pass(60);
-        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), Consent.NONE));
+        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), EditWaivers.NONE));
     }
 
     @Test
@@ -132,18 +132,19 @@ class WiredEditTest {
         without.replaceAll((name, text) -> text.replaceAll("b1/fan,.*\n", ""));
 
         for (SiteFiles edit : List.of(files("b1/gw-2", 100), SiteFiles.of(without))) {
-            assertThatThrownBy(() -> site.await(site.node().apply(edit, "ann", "an edit", 0, List.of(), Consent.NONE)))
+            assertThatThrownBy(
+                            () -> site.await(site.node().apply(edit, "ann", "an edit", 0, List.of(), EditWaivers.NONE)))
                     .hasMessageContaining("its present gateway times that hold");
         }
         site.pass(120);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.NONE));
     }
 
     @Test
     void aGatewayThatHungWritesNothingOnceItsEquipmentHasBeenTakenFromIt() {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.ALL));
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, "put b1/fan (\"speed\", 0)");
@@ -159,7 +160,7 @@ class WiredEditTest {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.ALL));
         site.pass(10);
         assertThat(drive.holding(1)).isZero();
 
@@ -172,7 +173,7 @@ class WiredEditTest {
         drive.refusesWrites = false;
         site.pass(30);
         drive.registers.put("HOLDING 1", 0);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.NONE));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.NONE));
         site.pass(30);
         assertThat(drive.holding(1)).isZero();
 
@@ -242,7 +243,7 @@ class WiredEditTest {
         site.pass(30);
         site.submit("b1", Urgency.NORMAL, STOP + " for " + seconds + "s");
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
-        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), Consent.ALL));
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.ALL));
         site.pass(20);
     }
 

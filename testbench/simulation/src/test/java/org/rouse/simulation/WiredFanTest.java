@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -372,7 +372,7 @@ class WiredFanTest {
         drive.registers.put("HOLDING 1", 123);
         site.pass(3);
 
-        site.await(new Repairs(site.node()).replace(FAN, 2, "a test"));
+        site.await(new RecoveryOrders(site.node()).replace(FAN, 2, "a test"));
         site.pass(10);
 
         assertThat(drive.holding(1)).isEqualTo(800);
@@ -491,7 +491,7 @@ class WiredFanTest {
     @Test
     void aNewEpochIsComparedWithTheDriveAndResumed() {
         decide(BOTH);
-        Repairs repairs = new Repairs(site.node());
+        RecoveryOrders repairs = new RecoveryOrders(site.node());
         int epoch = requireNonNull(
                         site.await(repairs.pause(List.of("b1"), "a test", "")).get("b1"))
                 .getPause()

@@ -19,12 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.rouse.coordinator.Consent;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.mending.BackupReader;
-import org.rouse.coordinator.mending.BackupWriter;
-import org.rouse.coordinator.mending.Backups;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.EditWaivers;
+import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.coordinator.recovery.BackupWriter;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.gateway.Protocol;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -43,7 +43,7 @@ import org.rouse.platform.VirtualClock;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.MemoryRecorder;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.rules.Names;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Scenario;
@@ -72,10 +72,10 @@ final class Workshop {
     private long clocksAheadUs;
 
     Workshop(Path folder) throws IOException {
-        this(folder, Sizes.DEFAULT);
+        this(folder, LogSizes.DEFAULT);
     }
 
-    Workshop(Path folder, Sizes sizes) throws IOException {
+    Workshop(Path folder, LogSizes logSizes) throws IOException {
         Files.createDirectories(folder.resolve("site/rules"));
         Files.writeString(folder.resolve("site/gateways.csv"), "gateway,backup\nb1/gw,\nb2/gw,\n");
         Files.writeString(folder.resolve("site/devices.csv"), """
@@ -115,7 +115,7 @@ final class Workshop {
         Files.writeString(folder.resolve("scenario.yaml"), "seed: 1\nwarmup: 0s\nduration: 1s\n");
         scenario = ScenarioFolder.load(folder);
         campus = new SimulatedCampus(
-                clock, scenario, Protocol.WAKE_AWARE, sizes, recorder, (device, number, held) -> {}, seen -> {});
+                clock, scenario, Protocol.WAKE_AWARE, logSizes, recorder, (device, number, held) -> {}, seen -> {});
         for (String cell : GATEWAYS) {
             campus.cell(cell)
                     .overhear((frame, to) -> downlinkNonces.add(cell + " " + frame.source() + " " + frame.counter()));
@@ -150,7 +150,7 @@ final class Workshop {
     }
 
     void apply(SiteFiles files, boolean abandonsHolds) {
-        await(node().apply(files, "ann", "an edit", 0, List.of(), abandonsHolds ? Consent.ALL : Consent.NONE));
+        await(node().apply(files, "ann", "an edit", 0, List.of(), abandonsHolds ? EditWaivers.ALL : EditWaivers.NONE));
         pass(20);
     }
 
@@ -193,8 +193,8 @@ final class Workshop {
                 .toList();
     }
 
-    Repairs repairs() {
-        return new Repairs(node());
+    RecoveryOrders repairs() {
+        return new RecoveryOrders(node());
     }
 
     void pass(int seconds) {

@@ -75,7 +75,7 @@ public final class CoordinatorRehearsal {
         CoordinatorNode node = shells.get(1).node();
         for (int tries = 1; node.siteVersion() == 0; tries++) {
             try {
-                node.apply(SiteFiles.of(Rehearsal.SITE), "rehearsal", "").get(PATIENCE_S, TimeUnit.SECONDS);
+                node.apply(SiteFiles.of(ClassArchiveRun.SITE), "rehearsal", "").get(PATIENCE_S, TimeUnit.SECONDS);
             } catch (ExecutionException e) {
                 if (tries >= MOST_TRIES || !(e.getCause() instanceof UnavailableException)) {
                     throw e;
@@ -83,6 +83,6 @@ public final class CoordinatorRehearsal {
             }
         }
         node.status().get(PATIENCE_S, TimeUnit.SECONDS);
-        Rehearsal.run(List.of(), "coordinator", "--help");
+        ClassArchiveRun.run(List.of(), "coordinator", "--help");
     }
 }

@@ -151,7 +151,7 @@ class CommandLineTest {
 
     @Test
     void everyCommandOfTheRehearsalSucceeds() {
-        assertThatCode(() -> Rehearsal.main(new String[0])).doesNotThrowAnyException();
+        assertThatCode(() -> ClassArchiveRun.main(new String[0])).doesNotThrowAnyException();
     }
 
     @Test

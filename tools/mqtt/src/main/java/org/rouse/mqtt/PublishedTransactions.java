@@ -22,7 +22,7 @@ import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Transaction;
-import org.rouse.platform.Stillness;
+import org.rouse.platform.PauseDetector;
 
 /** Runs what is published on {@code transactions/KEY}. The key makes a message that comes twice run once. */
 final class PublishedTransactions {
@@ -36,7 +36,7 @@ final class PublishedTransactions {
     private final RouseClient cluster;
     private final Broker broker;
     private final Consumer<String> log;
-    private final Stillness stillness;
+    private final PauseDetector pauseDetector;
     private final AtomicLong dropped = new AtomicLong();
     private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
             AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
@@ -53,12 +53,12 @@ final class PublishedTransactions {
     private record Problem(String error, @Nullable String message) {}
 
     PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log) {
-        this(cluster, broker, log, new Stillness(LONGEST_WAIT.toNanos() / 1_000));
+        this(cluster, broker, log, new PauseDetector(LONGEST_WAIT.toNanos() / 1_000));
         Bridge.daemon(this::watchTheClocks).start();
     }
 
-    PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log, Stillness stillness) {
-        this.stillness = stillness;
+    PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log, PauseDetector pauseDetector) {
+        this.pauseDetector = pauseDetector;
         this.cluster = cluster;
         this.broker = broker;
         this.log = log;
@@ -66,13 +66,13 @@ final class PublishedTransactions {
 
     /** For a new connection. Whatever comes on it after the bridge has stood still may be of any age. */
     BiConsumer<String, Mqtt5Publish> receiver() {
-        long sinceUs = stillness.look();
+        long sinceUs = pauseDetector.look();
         connectedUs = sinceUs;
         return (key, message) -> receive(key, message, sinceUs);
     }
 
     boolean needsANewConnection() {
-        return stillness.spoils(connectedUs);
+        return pauseDetector.spoils(connectedUs);
     }
 
     /** It runs on the connection's thread, so it may not wait, even to answer. */
@@ -82,7 +82,7 @@ final class PublishedTransactions {
         if (payload.length == 0) {
             return;
         }
-        long receivedUs = stillness.look();
+        long receivedUs = pauseDetector.look();
         try {
             workers.execute(
                     () -> broker.answer(
@@ -101,13 +101,13 @@ final class PublishedTransactions {
 
     private void watchTheClocks() {
         while (true) {
-            stillness.look();
+            pauseDetector.look();
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
         }
     }
 
     private Object answer(String key, byte[] payload, long sinceUs, long receivedUs) {
-        if (stillness.spoils(sinceUs) || stillness.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
+        if (pauseDetector.spoils(sinceUs) || pauseDetector.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {

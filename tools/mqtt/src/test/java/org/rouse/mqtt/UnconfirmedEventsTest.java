@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RouseClient;
-import org.rouse.platform.Stillness;
+import org.rouse.platform.PauseDetector;
 
 @Timeout(120)
 class UnconfirmedEventsTest {
@@ -197,7 +197,7 @@ class UnconfirmedEventsTest {
             RouseClient cluster =
                     new RouseClient(List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())), "token");
             PublishedTransactions orders = new PublishedTransactions(
-                    cluster, broker, line -> {}, new Stillness(5_000_000, nowUs::get, nowUs::get));
+                    cluster, broker, line -> {}, new PauseDetector(5_000_000, nowUs::get, nowUs::get));
             try (Socket link = connect(broker, server)) {
                 BiConsumer<String, Mqtt5Publish> receiver = orders.receiver();
                 nowUs.set(40_000_000);

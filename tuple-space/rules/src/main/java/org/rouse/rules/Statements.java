@@ -56,7 +56,7 @@ final class Statements {
     RuleParser.StatementContext statement() {
         RuleParser.StatementContext statement = parsed(parser::statement);
         if (tokens.LA(1) == RuleLexer.NAME) {
-            throw Unexpected.afterDeclaration(peek());
+            throw SyntaxErrorListener.afterDeclaration(peek());
         }
         return statement;
     }
@@ -88,7 +88,7 @@ final class Statements {
             return rule.get();
         } catch (ParseCancellationException e) {
             if (e.getCause() instanceof RecognitionException failure) {
-                throw Unexpected.explain(failure);
+                throw SyntaxErrorListener.explain(failure);
             }
             throw e;
         }

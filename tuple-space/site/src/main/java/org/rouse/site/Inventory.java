@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.BatteryLabel;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
-import org.rouse.tuples.BatteryRation;
+import org.rouse.tuples.BatteryBudget;
 
 /** The gateways, devices and points of a site's three tables, checked against one another. */
 final class Inventory {
@@ -195,7 +195,7 @@ final class Inventory {
     private void warnOfASmallAllowance(SiteDevice device, Row row) {
         double allowanceUa = device.allowanceUa();
         if (allowanceUa > 0 && allowanceUa < SiteDevice.DEFAULT_ALLOWANCE_UA && smallAllowances.add(allowanceUa)) {
-            long pingS = BatteryRation.pingEveryUs(allowanceUa) / 1_000_000;
+            long pingS = BatteryBudget.pingEveryUs(allowanceUa) / 1_000_000;
             warnings.add(
                     DEVICES,
                     row.line(),

@@ -13,7 +13,7 @@ final class AgeTree {
     private final double roughly;
     // Arrivals are copied from the tuples, since in a large bag each pointer followed is a cache miss.
     final long arrival;
-    final Held held;
+    final IndexedTuple held;
 
     @Nullable
     AgeTree left;
@@ -21,11 +21,11 @@ final class AgeTree {
     @Nullable
     AgeTree right;
 
-    Held oldest;
+    IndexedTuple oldest;
     long oldestArrival;
     private final int weight;
 
-    AgeTree(Value value, Held held) {
+    AgeTree(Value value, IndexedTuple held) {
         this.value = value;
         this.held = held;
         this.roughly = ValueOrder.roughly(value);

@@ -7,20 +7,20 @@ import java.util.Map;
 final class GrowingIndex {
     final Index index;
 
-    private final Map<Long, Held> bag;
-    private final Held[] backlog;
+    private final Map<Long, IndexedTuple> bag;
+    private final IndexedTuple[] backlog;
     private int next;
 
-    GrowingIndex(Index.Shape shape, Map<Long, Held> bag) {
+    GrowingIndex(Index.Shape shape, Map<Long, IndexedTuple> bag) {
         this.index = new Index(shape, List.of());
         this.bag = bag;
-        this.backlog = bag.values().toArray(new Held[0]);
+        this.backlog = bag.values().toArray(new IndexedTuple[0]);
     }
 
     /** Returns whether the index is now complete. */
     boolean grow(int tuples) {
         for (int end = Math.min(backlog.length, next + tuples); next < end; next++) {
-            Held held = backlog[next];
+            IndexedTuple held = backlog[next];
             if (held.equals(bag.get(held.entry().id()))) {
                 index.add(held);
             }
@@ -28,7 +28,7 @@ final class GrowingIndex {
         return next == backlog.length;
     }
 
-    void remove(Held held) {
+    void remove(IndexedTuple held) {
         if (held.arrival() < backlog[next].arrival() || held.arrival() > backlog[backlog.length - 1].arrival()) {
             index.remove(held);
         }

@@ -43,7 +43,7 @@ final class Index {
         }
     }
 
-    Index(Shape shape, Iterable<Held> tuples) {
+    Index(Shape shape, Iterable<IndexedTuple> tuples) {
         this.shape = shape;
         if (shape.tested() == NO_FIELD) {
             // These arrive in their trees' order, so there is nothing to gain from sorting first.
@@ -51,7 +51,7 @@ final class Index {
             return;
         }
         Map<Key, List<AgeTree>> nodes = new HashMap<>();
-        for (Held held : tuples) {
+        for (IndexedTuple held : tuples) {
             Tuple tuple = held.entry().tuple();
             if (tuple.size() == shape.size()) {
                 nodes.computeIfAbsent(keyOf(tuple), key -> new ArrayList<>(1)).add(nodeOf(held));
@@ -60,14 +60,14 @@ final class Index {
         nodes.forEach((key, group) -> groups.put(key, AgeTree.of(group)));
     }
 
-    void add(Held held) {
+    void add(IndexedTuple held) {
         Tuple tuple = held.entry().tuple();
         if (tuple.size() == shape.size()) {
             groups.merge(keyOf(tuple), nodeOf(held), AgeTree::insert);
         }
     }
 
-    void remove(Held held) {
+    void remove(IndexedTuple held) {
         Tuple tuple = held.entry().tuple();
         if (tuple.size() == shape.size()) {
             groups.compute(keyOf(tuple), (key, root) -> AgeTree.delete(root, nodeOf(held)));
@@ -95,7 +95,7 @@ final class Index {
         return new Key(List.of(given));
     }
 
-    private AgeTree nodeOf(Held held) {
+    private AgeTree nodeOf(IndexedTuple held) {
         Value tested = shape.tested() == NO_FIELD
                 ? ValueOrder.BELOW_NUMBERS
                 : held.entry().tuple().get(shape.tested());

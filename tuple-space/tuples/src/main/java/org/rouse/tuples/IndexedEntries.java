@@ -27,7 +27,7 @@ final class IndexedEntries {
     private int mostIndexes = IndexedBag.MOST_INDEXES;
     private final Map<Index.Shape, GrowingIndex> growing = new LinkedHashMap<>();
     private int scansSinceSlice;
-    private final Map<Long, Held> byId = new LinkedHashMap<>();
+    private final Map<Long, IndexedTuple> byId = new LinkedHashMap<>();
     private final Map<Index.Shape, Index> leastRecentlyUsedFirst = new LinkedHashMap<>(4, 0.75f, true);
     private long changes;
     private int scans;
@@ -35,7 +35,7 @@ final class IndexedEntries {
     private @Nullable Entry newest;
 
     void add(Entry entry) {
-        Held held = new Held(++changes, entry);
+        IndexedTuple held = new IndexedTuple(++changes, entry);
         byId.put(entry.id(), held);
         newest = entry;
         for (Index index : leastRecentlyUsedFirst.values()) {
@@ -48,7 +48,7 @@ final class IndexedEntries {
 
     @Nullable
     Entry remove(long id) {
-        Held held = byId.remove(id);
+        IndexedTuple held = byId.remove(id);
         if (held == null) {
             return null;
         }
@@ -65,7 +65,7 @@ final class IndexedEntries {
 
     @Nullable
     Entry get(long id) {
-        Held held = byId.get(id);
+        IndexedTuple held = byId.get(id);
         return held == null ? null : held.entry();
     }
 
@@ -82,7 +82,7 @@ final class IndexedEntries {
     }
 
     Iterator<Entry> iterator() {
-        Iterator<Held> all = byId.values().iterator();
+        Iterator<IndexedTuple> all = byId.values().iterator();
         return new Search() {
             @Override
             @Nullable
@@ -223,7 +223,7 @@ final class IndexedEntries {
                 throw new ConcurrentModificationException("the bag changed during a search");
             }
             for (int turn = 0; !over; turn = (turn + 1) % walks.size()) {
-                Held held = walks.get(turn).next();
+                IndexedTuple held = walks.get(turn).next();
                 if (held == null) {
                     over = true;
                 } else if (held.arrival() > lastArrival

@@ -11,7 +11,7 @@ final class OldestFirst {
 
     /** One tuple, with the subtree of which it is the oldest if the rest of that is to be walked too. */
     private record Piece(
-            long arrival, Held oldest, @Nullable AgeTree subtree) implements Comparable<Piece> {
+            long arrival, IndexedTuple oldest, @Nullable AgeTree subtree) implements Comparable<Piece> {
         @Override
         public int compareTo(Piece other) {
             return Long.compare(arrival, other.arrival);
@@ -25,7 +25,7 @@ final class OldestFirst {
     }
 
     @Nullable
-    Held next() {
+    IndexedTuple next() {
         // Most callers want one tuple, so its subtree is taken apart only when they ask for another.
         if (visited != null) {
             addAllButOldest(visited.subtree());

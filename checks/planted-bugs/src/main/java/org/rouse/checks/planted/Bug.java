@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * <pre>
  * # The rule.
  * bug     its-name
- * in      shard.participant.Ballots
+ * in      shard.participant.VoteCounter
  * find    text that occurs once, however it is wrapped
  * put     what takes its place, if anything; more pairs may follow
  * caught  shard.FiringTest#method, or a whole class; more may follow

@@ -59,8 +59,8 @@ public final class PlantedBugs {
     private static Callable<Boolean> control(List<TestName> tests) {
         return () -> {
             Optional<String> failure;
-            try (Plot plot = new Plot()) {
-                failure = plot.firstFailure(tests);
+            try (PatchedClasses patchedClasses = new PatchedClasses()) {
+                failure = patchedClasses.firstFailure(tests);
             } catch (IOException broken) {
                 failure = Optional.of(String.valueOf(broken.getMessage()));
             }
@@ -71,10 +71,10 @@ public final class PlantedBugs {
 
     private static Callable<Boolean> trial(Bug bug) {
         return () -> {
-            try (Plot plot = new Plot()) {
-                plot.plant(bug);
+            try (PatchedClasses patchedClasses = new PatchedClasses()) {
+                patchedClasses.plant(bug);
                 for (List<TestName> tests : byModule(bug.catchers().stream())) {
-                    String failure = plot.firstFailure(tests).orElse(null);
+                    String failure = patchedClasses.firstFailure(tests).orElse(null);
                     if (failure != null) {
                         System.out.printf("caught    %s: %." + LONGEST_CATCH + "s%n", bug.name(), failure);
                         return true;

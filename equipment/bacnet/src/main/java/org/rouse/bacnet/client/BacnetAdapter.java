@@ -13,7 +13,7 @@ import org.rouse.bacnet.codec.CovNotification;
 import org.rouse.bacnet.codec.IAm;
 import org.rouse.bacnet.link.BacnetAddress;
 import org.rouse.bacnet.link.BacnetNode;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BacnetObjectSpec;
 import org.rouse.messages.proto.BacnetSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -99,7 +99,7 @@ public final class BacnetAdapter implements Adapter {
 
     private static long digest(BacnetSpec spec) {
         CRC32 crc = new CRC32();
-        crc.update(Wiring.mapping(spec).toByteArray());
+        crc.update(WiredSpecs.mapping(spec).toByteArray());
         return crc.getValue();
     }
 }

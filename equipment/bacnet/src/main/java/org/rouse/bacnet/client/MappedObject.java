@@ -12,7 +12,7 @@ import org.rouse.bacnet.codec.Tag;
 import org.rouse.device.DevicePoint;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BacnetObjectSpec;
-import org.rouse.proxy.Gauge;
+import org.rouse.proxy.ReadbackCheck;
 import org.rouse.site.BacnetType;
 import org.rouse.tuples.Value;
 
@@ -21,7 +21,8 @@ import org.rouse.tuples.Value;
  *
  * @param slots Rouse's, by level: that of the base value first
  */
-record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, List<Integer> slots) implements Gauge {
+record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, List<Integer> slots)
+        implements ReadbackCheck {
     /** A controller converts a float to its own units and back, and each step may round. */
     private static final int FLOAT_PLACES_LOST = 4;
 
@@ -66,7 +67,7 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
 
     @Override
     public Value clamp(Value value) {
-        return Gauge.within(value, rating.min(), rating.max());
+        return ReadbackCheck.within(value, rating.min(), rating.max());
     }
 
     @Override
@@ -107,7 +108,10 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
     public boolean mayBeRounded(Value reading, Value command, boolean moved) {
         return type.isAnalog()
                 && !spec.hasTolerance()
-                && compare(reading, command, (read, commanded) -> Gauge.isRounding(read, commanded, commanded.ulp()));
+                && compare(
+                        reading,
+                        command,
+                        (read, commanded) -> ReadbackCheck.isRounding(read, commanded, commanded.ulp()));
     }
 
     /** False unless both are numbers, and in one slot if the object has slots. */

@@ -14,9 +14,9 @@ import org.rouse.bacnet.codec.PropertyRef;
 import org.rouse.bacnet.codec.PropertyResult;
 import org.rouse.bacnet.codec.Tag;
 import org.rouse.proxy.Equipment;
-import org.rouse.proxy.Gauge;
 import org.rouse.proxy.Port.Control;
 import org.rouse.proxy.Port.OutputReport;
+import org.rouse.proxy.ReadbackCheck;
 import org.rouse.tuples.Value;
 
 /** What one object showed, and what that means for its point. {@code filled} has the slots of its priority array that are not empty. */
@@ -79,12 +79,12 @@ record ObjectReading(
         Optional<OutputReport> flagged = flagged();
         if (flagged.isPresent()) {
             return new OutputReport(
-                    present, flagged.get().control(), flagged.get().why(), Gauge.ABOVE_ALL, slots);
+                    present, flagged.get().control(), flagged.get().why(), ReadbackCheck.ABOVE_ALL, slots);
         }
         Optional<Integer> own = ownSlot();
         SortedMap<Integer, Tag> above =
                 new TreeMap<>(filled.headMap(own.orElse(object.slots().get(0))));
-        int rank = above.isEmpty() ? Gauge.UNRANKED : above.firstKey();
+        int rank = above.isEmpty() ? ReadbackCheck.UNRANKED : above.firstKey();
         Tag timed = above.get(MINIMUM_TIME_SLOT);
         boolean isPinned = timed != null
                 && object.type().isBinary()

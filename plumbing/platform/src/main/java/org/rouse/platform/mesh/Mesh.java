@@ -57,7 +57,7 @@ public final class Mesh implements Transport {
     private final boolean coordinator;
     private final Map<String, MeshRoute> links = new ConcurrentHashMap<>();
     private final Map<String, MeshRoute> coordinators = new ConcurrentSkipListMap<>();
-    private final Gauges gauges = new Gauges();
+    private final LinkMonitor linkMonitor = new LinkMonitor();
     private volatile Predicate<String> isMeasured = node -> true;
     private final AtomicBoolean ticking = new AtomicBoolean(true);
     private int relayTurn;
@@ -136,7 +136,7 @@ public final class Mesh implements Transport {
     @Override
     public boolean isSilent(String node) {
         MeshRoute link = links.get(node);
-        return link != null && isMeasured.test(node) && gauges.isSilent(link, loop.nowUs());
+        return link != null && isMeasured.test(node) && linkMonitor.isSilent(link, loop.nowUs());
     }
 
     @Override
@@ -166,7 +166,7 @@ public final class Mesh implements Transport {
 
     @Override
     public Delays delays(String node) {
-        return gauges.delays(node);
+        return linkMonitor.delays(node);
     }
 
     private interface Arrival {
@@ -210,7 +210,7 @@ public final class Mesh implements Transport {
         } else if (bytes[0] == BEAT && link.toCoordinator && stamp.messageBytes() == 1 + Long.BYTES) {
             long roundTripUs = nowUs - stamp.echoUs() - ByteBuffer.wrap(bytes).getLong(1);
             if (roundTripUs >= 0 && roundTripUs < KNOWN_US && link.isUnbrokenSince(stamp.echoUs())) {
-                gauges.timed(link.node, roundTripUs);
+                linkMonitor.timed(link.node, roundTripUs);
             }
         }
     }
@@ -231,7 +231,7 @@ public final class Mesh implements Transport {
             List<MeshRoute> measured = new ArrayList<>(known);
             measured.removeIf(link -> !isMeasured.test(link.node));
             measured.forEach(link -> beat(link, nowUs));
-            gauges.read(measured, nowUs);
+            linkMonitor.read(measured, nowUs);
         }
         for (MeshRoute link : known) {
             if (!link.wasUsedSince(nowUs - IN_USE_US)) {

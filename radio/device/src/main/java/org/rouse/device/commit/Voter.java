@@ -17,7 +17,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Room;
+import org.rouse.device.memory.RamBudget;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
@@ -47,7 +47,7 @@ public final class Voter {
     private final ChangeLog changes;
     private final Predicate<List<Op>> isFitFor;
     private final IntPredicate isBehindAt;
-    private final Checker checker;
+    private final PartValidator partValidator;
 
     /** The parts whose commits have come, and that are not applied yet. */
     private final TreeSet<Long> committed = new TreeSet<>();
@@ -62,7 +62,7 @@ public final class Voter {
         this.changes = changes;
         this.isFitFor = isFitFor;
         this.isBehindAt = isBehindAt;
-        this.checker = new Checker(memory);
+        this.partValidator = new PartValidator(memory);
     }
 
     /** {@code affordable} says whether the battery account would pay for a new lock. */
@@ -112,7 +112,7 @@ public final class Voter {
     public Optional<Lock> ready(List<Op> ops) {
         long number = memory.nextNumber();
         if (!memory.locks().isEmpty()
-                || memory.poolBytes() >= Room.POOL_FOR_EVENTS_BYTES
+                || memory.poolBytes() >= RamBudget.POOL_FOR_EVENTS_BYTES
                 || judge(number, ops) != Answer.OK) {
             return Optional.empty();
         }
@@ -235,7 +235,7 @@ public final class Voter {
         if (ops.stream().anyMatch(op -> isBehindAt.test(op.point()))) {
             return Answer.RETRY;
         }
-        return checker.check(number, ops);
+        return partValidator.check(number, ops);
     }
 
     private void withdraw(Predicate<Lock> isBroken) {
@@ -254,7 +254,7 @@ public final class Voter {
             return;
         }
         for (Lock lock : List.copyOf(memory.locks())) {
-            if (committed.contains(lock.number()) && checker.canApply(lock)) {
+            if (committed.contains(lock.number()) && partValidator.canApply(lock)) {
                 committed.remove(lock.number());
                 noteBeginning(lock);
                 changes.write(new Change.Applied(lock.number()));

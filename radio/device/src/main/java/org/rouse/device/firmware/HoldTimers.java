@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
@@ -21,7 +21,7 @@ public final class HoldTimers {
     private static final int NOTES_A_HOLD = 20;
     private static final long LONGEST_BETWEEN_NOTES_MS = 300_000;
 
-    private final Chassis board;
+    private final BoardServices board;
     private final Memory memory;
     private final ChangeLog changes;
     private final Sampler sampler;
@@ -29,7 +29,7 @@ public final class HoldTimers {
     private long nextUs = Uptime.NEVER;
     private boolean reportsAll;
 
-    public HoldTimers(Chassis board, Memory memory, ChangeLog changes, Sampler sampler) {
+    public HoldTimers(BoardServices board, Memory memory, ChangeLog changes, Sampler sampler) {
         this.board = board;
         this.memory = memory;
         this.changes = changes;

@@ -2,7 +2,7 @@ package org.rouse.device.firmware;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Lock;
@@ -20,14 +20,14 @@ import org.rouse.wire.Op;
 final class LateHolds {
     private static final long PROMPT_US = 500 * Uptime.MS;
 
-    private final Chassis board;
+    private final BoardServices board;
     private final Memory memory;
     private final Sampler sampler;
     /** The locks that have a brief hold. */
     private final Map<Long, Long> lockedUsByNumber = new HashMap<>(0);
 
     /** A lock from before the power cut may be of any age. */
-    LateHolds(Chassis board, Memory memory, Sampler sampler) {
+    LateHolds(BoardServices board, Memory memory, Sampler sampler) {
         this.board = board;
         this.memory = memory;
         this.sampler = sampler;

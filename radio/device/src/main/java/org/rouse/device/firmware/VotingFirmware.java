@@ -5,7 +5,7 @@ import static org.rouse.device.Uptime.NEVER;
 import org.rouse.device.Board;
 import org.rouse.device.Firmware;
 import org.rouse.device.Reading;
-import org.rouse.device.battery.Account;
+import org.rouse.device.battery.EnergyAccount;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
@@ -30,7 +30,7 @@ public final class VotingFirmware implements Firmware {
     private final Board board;
     private final Memory memory;
     private final Journal journal;
-    private final Account account;
+    private final EnergyAccount energyAccount;
     private final Sampler sampler;
     private final HoldTimers holdTimers;
     private final LateHolds lateHolds;
@@ -45,13 +45,13 @@ public final class VotingFirmware implements Firmware {
         FlashImage image = new FlashImage(board.provisioning(), board::readFlash);
         memory = image.memory();
         journal = new Journal(board, image);
-        account = new Account(board, memory, journal);
+        energyAccount = new EnergyAccount(board, memory, journal);
         OwedReadings owed = new OwedReadings();
         Voter voter = new Voter(memory, journal, ops -> board.isFit(), owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         lateHolds = new LateHolds(board, memory, sampler);
-        link = new RadioLink(board, memory, journal, account, sampler, voter);
+        link = new RadioLink(board, memory, journal, energyAccount, sampler, voter);
     }
 
     /** The frames dropped since power came on. */
@@ -125,7 +125,7 @@ public final class VotingFirmware implements Firmware {
     }
 
     private void turn(boolean wokenForTransactions, Runnable work) {
-        account.settle(wokenForTransactions || link.wasOnTransactions());
+        energyAccount.settle(wokenForTransactions || link.wasOnTransactions());
         link.turnBegins();
         work.run();
         link.tick();
@@ -135,7 +135,7 @@ public final class VotingFirmware implements Firmware {
             sampler.tick();
         }
         link.speak();
-        account.record();
+        energyAccount.record();
         journal.flush();
         setTimers(Math.min(link.rest(), Math.min(sampler.nextUs(), holdTimers.nextUs())));
     }

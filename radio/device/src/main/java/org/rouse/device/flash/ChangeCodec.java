@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.rouse.device.BoardCondition;
 import org.rouse.device.memory.Change;
-import org.rouse.device.memory.Stored;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.Value;
 import org.rouse.wire.ByteReader;
 import org.rouse.wire.ByteWriter;
@@ -185,7 +185,8 @@ final class ChangeCodec {
             }
             case SPENT -> new Change.Spent(in.number());
             case KEPT, HELD ->
-                new Change.Kept(in.natural(), new Stored(in.signed(), ValueCodec.read(in), in.number()), kind == HELD);
+                new Change.Kept(
+                        in.natural(), new StoredTuple(in.signed(), ValueCodec.read(in), in.number()), kind == HELD);
             case COUNTED -> new Change.Counted(in.number(), in.number(), in.choice(FITNESSES, in.u8()));
             case UNLOGGED -> new Change.Unlogged(readSample(in));
             default ->

@@ -6,14 +6,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.OutsideEffect;
-import org.rouse.device.memory.Room;
-import org.rouse.device.memory.Stored;
+import org.rouse.device.memory.RamBudget;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.Value;
 import org.rouse.wire.ByteWriter;
 
@@ -48,7 +48,7 @@ public final class Journal implements ChangeLog {
     @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
     private record Checkpoint(long position, byte[] bytes) {}
 
-    private final Chassis board;
+    private final BoardServices board;
     private final FlashLayout layout;
     private final Memory memory;
     private final List<OutsideEffect> lastEffects;
@@ -69,7 +69,7 @@ public final class Journal implements ChangeLog {
     private int checkpointBytesWritten;
     private @Nullable Runnable whenWritten;
 
-    public Journal(Chassis board, FlashImage image) {
+    public Journal(BoardServices board, FlashImage image) {
         this.board = board;
         this.layout = image.layout;
         this.memory = image.memory();
@@ -89,7 +89,7 @@ public final class Journal implements ChangeLog {
      */
     public void redoLastRecord() {
         for (int point = 0; point < memory.points().size(); point++) {
-            Stored tuple = memory.output(point);
+            StoredTuple tuple = memory.output(point);
             if (tuple != null) {
                 align(point, tuple.value());
             }
@@ -130,12 +130,12 @@ public final class Journal implements ChangeLog {
 
     /** So much waits for flash that no more work should be taken on. */
     public boolean isBusy() {
-        return sealedEnd - writtenEnd + open.size() > Room.UNWRITTEN_BYTES;
+        return sealedEnd - writtenEnd + open.size() > RamBudget.UNWRITTEN_BYTES;
     }
 
     /** Ends a turn. The changes of turns that pass during one write share the next. */
     public void flush() {
-        if (urgent && (sealed.isEmpty() || open.size() > Room.UNWRITTEN_BYTES)) {
+        if (urgent && (sealed.isEmpty() || open.size() > RamBudget.UNWRITTEN_BYTES)) {
             seal();
         }
         if (whenWritten != null) {

@@ -2,7 +2,7 @@ package org.rouse.device.link;
 
 import org.rouse.device.Board;
 import org.rouse.device.Uptime;
-import org.rouse.device.battery.Account;
+import org.rouse.device.battery.EnergyAccount;
 
 /**
  * Keeps wake calls that bring nothing from draining the battery.
@@ -23,22 +23,22 @@ final class IdleCalls {
     private static final long WORTH_A_TIMER_US = 60 * Uptime.MS;
 
     private final Board board;
-    private final Account account;
+    private final EnergyAccount energyAccount;
     private double wastedUs;
     private long calledUs = Long.MIN_VALUE / 2;
     private long maskedUntilUs;
     private long ignoredUntilUs;
 
-    IdleCalls(Board board, Account account) {
+    IdleCalls(Board board, EnergyAccount energyAccount) {
         this.board = board;
-        this.account = account;
+        this.energyAccount = energyAccount;
     }
 
     void called() {
         long sinceUs = board.uptimeUs() - calledUs;
         calledUs = board.uptimeUs();
-        wastedUs = Math.max(0, wastedUs - account.refillUs(sinceUs)) + Math.min(sinceUs, A_CALL_US);
-        double overUs = wastedUs - Math.max(UNPACED_US, UNPACED_DAYS * account.dayUs());
+        wastedUs = Math.max(0, wastedUs - energyAccount.refillUs(sinceUs)) + Math.min(sinceUs, A_CALL_US);
+        double overUs = wastedUs - Math.max(UNPACED_US, UNPACED_DAYS * energyAccount.dayUs());
         if (overUs > 0) {
             maskedUntilUs = calledUs + (long) (A_CALL_US * StrictMath.pow(2, overUs / A_CALL_US));
         }

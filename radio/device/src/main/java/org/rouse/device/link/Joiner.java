@@ -7,8 +7,8 @@ import java.util.List;
 import org.rouse.device.Board;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.Uptime;
-import org.rouse.device.memory.Room;
-import org.rouse.device.memory.Stored;
+import org.rouse.device.memory.RamBudget;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.Value;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
@@ -88,16 +88,16 @@ final class Joiner {
                     switch (points.get(tuple.point()).role()) {
                         case SENSOR, EVENT -> 0;
                         case ACTUATOR -> tuple.level() > 0 ? Integer.MAX_VALUE : 1;
-                        case SLOT -> tuple.level() > 0 ? 0 : Room.TUPLES_A_POINT;
+                        case SLOT -> tuple.level() > 0 ? 0 : RamBudget.TUPLES_A_POINT;
                     };
             if (++counts[tuple.point()][tuple.level()] > most) {
                 return false;
             }
         }
         int bytes = welcome.tuples().stream()
-                .mapToInt(tuple -> Stored.bytesFor(tuple.value()))
+                .mapToInt(tuple -> StoredTuple.bytesFor(tuple.value()))
                 .sum();
-        return welcome.nonce() == nonce && bytes <= Room.POOL_FOR_READINGS_BYTES;
+        return welcome.nonce() == nonce && bytes <= RamBudget.POOL_FOR_READINGS_BYTES;
     }
 
     void tick(int windowInMs) {

@@ -15,7 +15,7 @@ import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Room;
+import org.rouse.device.memory.RamBudget;
 import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
@@ -88,7 +88,7 @@ final class Outbox {
         items.removeIf(earlier -> item instanceof Uplink.Vote vote
                 ? earlier instanceof Uplink.Vote other && other.number() == vote.number()
                 : earlier.getClass() == item.getClass());
-        if (items.size() < Room.LOCKS) {
+        if (items.size() < RamBudget.LOCKS) {
             items.add(item);
         }
         speak(times);
@@ -127,7 +127,7 @@ final class Outbox {
     void acknowledge(long number, Downlink.Ack ack) {
         acks.put(number, ACK_RIDES);
         tellsOver = true;
-        if (ack == Downlink.Ack.NOW || acks.size() >= Room.LOCKS) {
+        if (ack == Downlink.Ack.NOW || acks.size() >= RamBudget.LOCKS) {
             acknowledges = true;
             speak(briefing.brief().voteCopies());
             return;

@@ -6,14 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
 import org.rouse.device.Reading;
-import org.rouse.device.battery.Account;
+import org.rouse.device.battery.EnergyAccount;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Room;
+import org.rouse.device.memory.RamBudget;
 import org.rouse.device.sensing.Sampler;
 import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Brief;
@@ -40,18 +40,18 @@ public final class RadioLink {
     private final Board board;
     private final Memory memory;
     private final Journal journal;
-    private final Account account;
+    private final EnergyAccount energyAccount;
     private final Sampler sampler;
     private final DeviceLink link;
     private final Briefing briefing;
     private final Transmitter transmitter;
     private final Outbox outbox;
-    private final Patience patience;
-    private final Attention attention;
+    private final RetransmitTimer retransmitTimer;
+    private final RequestedListening requestedListening;
     private final IdleCalls idleCalls;
-    private final Readiness readiness;
+    private final PreparePredictor preparePredictor;
     private final RepeatedAcks repeatedAcks;
-    private final Spokesman spokesman;
+    private final VoteHandler voteHandler;
     private final Fragments fragments = new Fragments();
 
     private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
@@ -69,11 +69,12 @@ public final class RadioLink {
     private boolean listening;
     private boolean hearsCalls = true;
 
-    public RadioLink(Board board, Memory memory, Journal journal, Account account, Sampler sampler, Voter voter) {
+    public RadioLink(
+            Board board, Memory memory, Journal journal, EnergyAccount energyAccount, Sampler sampler, Voter voter) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
-        this.account = account;
+        this.energyAccount = energyAccount;
         this.sampler = sampler;
         link = new DeviceLink(
                 board.provisioning().hardwareId(), board.provisioning().keys());
@@ -81,12 +82,21 @@ public final class RadioLink {
         transmitter = new Transmitter(board, journal);
         StageStarts starts = new StageStarts(board, memory);
         outbox = new Outbox(board, memory, journal, link, transmitter, briefing, starts);
-        patience = new Patience(board, memory, outbox, account, briefing);
-        attention = new Attention(board, account);
-        idleCalls = new IdleCalls(board, account);
-        readiness = new Readiness(board, memory);
-        repeatedAcks = new RepeatedAcks(board, account, outbox, briefing);
-        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, repeatedAcks, starts);
+        retransmitTimer = new RetransmitTimer(board, memory, outbox, energyAccount, briefing);
+        requestedListening = new RequestedListening(board, energyAccount);
+        idleCalls = new IdleCalls(board, energyAccount);
+        preparePredictor = new PreparePredictor(board, memory);
+        repeatedAcks = new RepeatedAcks(board, energyAccount, outbox, briefing);
+        voteHandler = new VoteHandler(
+                memory,
+                voter,
+                outbox,
+                retransmitTimer,
+                requestedListening,
+                energyAccount,
+                preparePredictor,
+                repeatedAcks,
+                starts);
     }
 
     public Drops drops() {
@@ -105,8 +115,8 @@ public final class RadioLink {
 
     /** This reading has just become the newest sample. */
     public void numbered(Reading reading) {
-        if (briefing.brief().offers() && patience.isPrompt()) {
-            spokesman.offer(reading);
+        if (briefing.brief().offers() && retransmitTimer.isPrompt()) {
+            voteHandler.offer(reading);
         }
     }
 
@@ -124,21 +134,21 @@ public final class RadioLink {
         boolean forReport = awaitsCallForReport();
         calledForReport = false;
         Brief brief = briefing.brief();
-        if (joiner == null && patience.called()) {
+        if (joiner == null && retransmitTimer.called()) {
             return;
         }
-        long ignoresUntilUs = readiness.servedUs() + brief.callMs() * MS + Board.WAKING_US;
+        long ignoresUntilUs = preparePredictor.servedUs() + brief.callMs() * MS + Board.WAKING_US;
         if (joiner == null && board.uptimeUs() < ignoresUntilUs) {
             idleCalls.ignoreUntil(ignoresUntilUs);
-        } else if (joiner != null || !brief.answersCalls() || !spokesman.answerCall(brief, sampler.nowMs())) {
+        } else if (joiner != null || !brief.answersCalls() || !voteHandler.answerCall(brief, sampler.nowMs())) {
             calledForReport = forReport;
-            attention.expect(AFTER_CALL_US);
+            requestedListening.expect(AFTER_CALL_US);
         }
     }
 
     /** A report costs the same whether the device listens for its "logged" or is called for it, so neither is on the account. */
     public boolean awaitsCallForReport() {
-        return joiner == null && patience.awaitsCallForReport();
+        return joiner == null && retransmitTimer.awaitsCallForReport();
     }
 
     public void sent(Frame frame, boolean left) {
@@ -152,27 +162,27 @@ public final class RadioLink {
 
     /** Whether a timer that has just woken the board did so for something that the gateway asked for. */
     public boolean isDueForTransactions() {
-        return (attention.listens() && !calledForReport)
-                || patience.listensForOutcome()
+        return (requestedListening.listens() && !calledForReport)
+                || retransmitTimer.listensForOutcome()
                 || (outbox.isDue() && joiner == null);
     }
 
     public void turnBegins() {
-        readiness.tick();
+        preparePredictor.tick();
         outbox.waitForTurn(0);
     }
 
     /** After the turn's own work. */
     public void tick() {
-        spokesman.passOnNotices();
+        voteHandler.passOnNotices();
         if (!memory.isBlank() && outbox.isOutOfCounts()) {
             forget();
         }
         repeatedAcks.tick();
         // What the gateway asked for is on the account; what the device repeats by itself is its own business.
         dropPiecesWithoutRoom();
-        answering = (answering && outbox.isBusy()) || (outbox.isDue() && account.mayAnswer());
-        attention.tick();
+        answering = (answering && outbox.isBusy()) || (outbox.isDue() && energyAccount.mayAnswer());
+        requestedListening.tick();
     }
 
     /** Sends what the turn has to say. */
@@ -181,24 +191,24 @@ public final class RadioLink {
             joiner.tick(windowInMs());
             return;
         }
-        patience.tick();
+        retransmitTimer.tick();
         if (outbox.isDue()) {
-            account.news().ifPresent(spending -> outbox.say(spending, 1));
-            patience.speak(sampler.nowMs());
+            energyAccount.news().ifPresent(spending -> outbox.say(spending, 1));
+            retransmitTimer.speak(sampler.nowMs());
         }
     }
 
     /** Sets the receivers for the time until the next turn, and gives the uptime by which it needs one. */
     public long rest() {
-        long nextUs = Math.min(repeatedAcks.nextUs(), Math.min(attention.nextUs(), idleCalls.nextUs()));
-        long ownUs = joiner != null ? joiner.nextUs() : Math.min(patience.nextUs(), outbox.nextUs());
-        if (joiner == null && patience.hasBusiness() && ownUs == Long.MAX_VALUE && !transmitter.isSending()) {
+        long nextUs = Math.min(repeatedAcks.nextUs(), Math.min(requestedListening.nextUs(), idleCalls.nextUs()));
+        long ownUs = joiner != null ? joiner.nextUs() : Math.min(retransmitTimer.nextUs(), outbox.nextUs());
+        if (joiner == null && retransmitTimer.hasBusiness() && ownUs == Long.MAX_VALUE && !transmitter.isSending()) {
             throw new IllegalStateException("a device with a lock or an unlogged sample has no timer");
         }
-        boolean asked = attention.listens() || patience.listensForOutcome() || repeatedAcks.listens();
+        boolean asked = requestedListening.listens() || retransmitTimer.listensForOutcome() || repeatedAcks.listens();
         boolean listens = asked
                 || transmitter.isSending()
-                || (joiner != null ? joiner.listens() : patience.listens())
+                || (joiner != null ? joiner.listens() : retransmitTimer.listens())
                 // It could not fall asleep and wake again in time.
                 || ownUs - board.uptimeUs() <= Board.WAKING_US;
         nextUs = Math.min(nextUs, listens || ownUs == Long.MAX_VALUE ? ownUs : ownUs - Board.WAKING_US);
@@ -211,14 +221,15 @@ public final class RadioLink {
                 board.sleep();
             }
         }
-        if (hearsCalls != (account.mayListen() && !idleCalls.areMasked() && !patience.wantsNoCall())) {
+        if (hearsCalls != (energyAccount.mayListen() && !idleCalls.areMasked() && !retransmitTimer.wantsNoCall())) {
             hearsCalls = !hearsCalls;
             board.hearWakeCalls(hearsCalls);
         }
-        if (asked && account.mayListen()) {
-            return Math.min(nextUs, board.uptimeUs() + Math.min(Account.SETTLE_EVERY_US, account.listenableUs()));
+        if (asked && energyAccount.mayListen()) {
+            return Math.min(
+                    nextUs, board.uptimeUs() + Math.min(EnergyAccount.SETTLE_EVERY_US, energyAccount.listenableUs()));
         }
-        return account.mayListen() ? nextUs : Math.min(nextUs, account.hearsAgainAtUs(AFTER_CALL_US));
+        return energyAccount.mayListen() ? nextUs : Math.min(nextUs, energyAccount.hearsAgainAtUs(AFTER_CALL_US));
     }
 
     private void take(DeviceLink.Received frame) {
@@ -236,7 +247,7 @@ public final class RadioLink {
             }
             take(item, frame);
         }
-        spokesman.frameEnds();
+        voteHandler.frameEnds();
     }
 
     private void take(Downlink item, DeviceLink.Received frame) {
@@ -260,21 +271,21 @@ public final class RadioLink {
     }
 
     private void takeJoined(Downlink item, DeviceLink.Received frame) {
-        attention.served();
+        requestedListening.served();
         if (item instanceof Downlink.Prepare prepare) {
-            spokesman.prepare(prepare);
+            voteHandler.prepare(prepare);
         } else if (item instanceof Downlink.Commit commit) {
-            countUnless(spokesman.commit(commit));
+            countUnless(voteHandler.commit(commit));
         } else if (item instanceof Downlink.ShortOutcome outcome) {
             numbers.resolve(frame, outcome.lowBits(), memory.nextNumber())
                     .ifPresent(number -> takeShort(outcome, number, frame));
         } else if (item instanceof Downlink.Release release) {
-            spokesman.release(release.number());
-            if (release.confirmed() && memory.isOver(release.number()) && account.mayAnswer()) {
+            voteHandler.release(release.number());
+            if (release.confirmed() && memory.isOver(release.number()) && energyAccount.mayAnswer()) {
                 outbox.acknowledge(release.number(), Downlink.Ack.NOW);
             }
         } else if (item instanceof Downlink.Floor floor) {
-            spokesman.raiseFloor(floor.floor());
+            voteHandler.raiseFloor(floor.floor());
         } else if (item instanceof Downlink.Logged logged && logged.incarnation() == memory.incarnation()) {
             takeLogged(logged.sample());
         } else if (item instanceof Downlink.Turn turn) {
@@ -282,15 +293,15 @@ public final class RadioLink {
         } else if (item instanceof Downlink.Noted noted) {
             repeatedAcks.forgetBelow(noted.number() + 1);
         } else if (item instanceof Downlink.Nap nap) {
-            patience.nap(nap.ms() * MS);
+            retransmitTimer.nap(nap.ms() * MS);
         } else if (item instanceof Downlink.Rest) {
-            patience.rest();
+            retransmitTimer.rest();
         } else if (item instanceof Downlink.Attend attend) {
-            attention.attend(attend);
+            requestedListening.attend(attend);
             pong();
-        } else if (item instanceof Downlink.Ping && account.mayAnswer()) {
+        } else if (item instanceof Downlink.Ping && energyAccount.mayAnswer()) {
             pong();
-            patience.pinged();
+            retransmitTimer.pinged();
         } else if (item instanceof Downlink.Briefing brief) {
             briefing.set(brief);
         } else if (item instanceof Downlink.Groups groups) {
@@ -311,10 +322,10 @@ public final class RadioLink {
         }
         numbers.heard(frame, number);
         if (outcome.commits()) {
-            countUnless(spokesman.commit(
+            countUnless(voteHandler.commit(
                     new Downlink.Commit(outcome.device(), number, Downlink.Ack.LAZY, outcome.value())));
         } else {
-            spokesman.release(number);
+            voteHandler.release(number);
         }
         takeLogged(outcome.logged());
     }
@@ -326,7 +337,7 @@ public final class RadioLink {
     }
 
     private void gather(Downlink.Fragment fragment, DeviceLink.Received frame) {
-        attention.expect(AFTER_FRAGMENT_US);
+        requestedListening.expect(AFTER_FRAGMENT_US);
         try {
             fragments.gather(fragment).ifPresent(whole -> take(whole, frame));
         } catch (MalformedException e) {
@@ -336,8 +347,8 @@ public final class RadioLink {
 
     /** The pieces of a long item lie in the pool's free room, and give way to anything else that needs it. */
     private void dropPiecesWithoutRoom() {
-        if (fragments.bytes() > Room.OWN_PIECES_BYTES
-                && fragments.bytes() > Room.OWN_PIECES_BYTES + Room.POOL_BYTES - memory.poolBytes()) {
+        if (fragments.bytes() > RamBudget.OWN_PIECES_BYTES
+                && fragments.bytes() > RamBudget.OWN_PIECES_BYTES + RamBudget.POOL_BYTES - memory.poolBytes()) {
             fragments.clear();
         }
     }
@@ -346,9 +357,9 @@ public final class RadioLink {
         Backlog backlog = memory.backlog();
         if (sample > backlog.logged() && sample <= backlog.newest()) {
             journal.note(new Change.Logged(sample));
-            patience.logged();
+            retransmitTimer.logged();
             if (idleCalls.wasJustCalled()) {
-                readiness.served();
+                preparePredictor.served();
             }
             if (sample > newestBeforeBoot) {
                 briefing.confirmGateway();
@@ -358,9 +369,11 @@ public final class RadioLink {
 
     /** A lost answer can cost the device's rules a wake period, or a minute if it has been silent. */
     private void pong() {
-        if (account.mayAnswer()) {
+        if (energyAccount.mayAnswer()) {
             int copies = Math.min(briefing.brief().hops(), Brief.MOST_COPIES - 1);
-            outbox.pong(() -> new Uplink.Pong(windowInMs(), attention.attentiveMs(), !account.admits(false)), copies);
+            outbox.pong(
+                    () -> new Uplink.Pong(windowInMs(), requestedListening.attentiveMs(), !energyAccount.admits(false)),
+                    copies);
         }
     }
 
@@ -369,7 +382,7 @@ public final class RadioLink {
         Change.Grouped known = memory.link().groups();
         boolean newer =
                 frame.epoch() != known.epoch() ? frame.epoch() > known.epoch() : frame.counter() > known.counter();
-        if (newer && account.mayAnswer()) {
+        if (newer && energyAccount.mayAnswer()) {
             setGroups(groups, frame);
             outbox.say(new Uplink.Grouped(), 1);
         }
@@ -391,8 +404,8 @@ public final class RadioLink {
         briefing.confirmGateway();
         outbox.reset();
         repeatedAcks.reset();
-        patience.reset();
-        attention.served();
+        retransmitTimer.reset();
+        requestedListening.served();
         sampler.start();
     }
 
@@ -402,7 +415,7 @@ public final class RadioLink {
         board.setWakeGroups(List.of());
         outbox.reset();
         repeatedAcks.reset();
-        patience.reset();
+        retransmitTimer.reset();
         joiner = new Joiner(board, transmitter, link);
     }
 

@@ -5,8 +5,8 @@ import static org.rouse.device.Uptime.NEVER;
 
 import java.util.TreeSet;
 import org.rouse.device.Board;
-import org.rouse.device.battery.Account;
-import org.rouse.device.memory.Room;
+import org.rouse.device.battery.EnergyAccount;
+import org.rouse.device.memory.RamBudget;
 
 /**
  * Repeats the acknowledgements of a device that hears no calls, until its gateway has noted them. The gateway cannot ask for one that
@@ -24,7 +24,7 @@ final class RepeatedAcks {
     private static final long LISTEN_A_HOP_US = 9 * MS;
 
     private final Board board;
-    private final Account account;
+    private final EnergyAccount energyAccount;
     private final Outbox outbox;
     private final Briefing briefing;
 
@@ -37,9 +37,9 @@ final class RepeatedAcks {
     private boolean awaitsItsFrame;
     private long listenUntilUs;
 
-    RepeatedAcks(Board board, Account account, Outbox outbox, Briefing briefing) {
+    RepeatedAcks(Board board, EnergyAccount energyAccount, Outbox outbox, Briefing briefing) {
         this.board = board;
-        this.account = account;
+        this.energyAccount = energyAccount;
         this.outbox = outbox;
         this.briefing = briefing;
     }
@@ -50,7 +50,7 @@ final class RepeatedAcks {
             slowPauseUs = FIRST_SLOW_PAUSE_US;
             dueUs = Math.min(dueUs, board.uptimeUs() + slowPauseUs);
         }
-        if (numbers.size() > Room.LOCKS) {
+        if (numbers.size() > RamBudget.LOCKS) {
             numbers.pollFirst();
         }
     }
@@ -67,7 +67,8 @@ final class RepeatedAcks {
 
     void tick() {
         long nowUs = board.uptimeUs();
-        if (numbers.isEmpty() || (account.mayListen() && board.provisioning().onDemand())) {
+        if (numbers.isEmpty()
+                || (energyAccount.mayListen() && board.provisioning().onDemand())) {
             dueUs = NEVER;
             awaitsItsFrame = false;
             listenUntilUs = 0;
@@ -78,7 +79,7 @@ final class RepeatedAcks {
             dueUs = nowUs + slowPauseUs;
         } else if (dueUs <= nowUs) {
             numbers.forEach(outbox::repeatAck);
-            awaitsItsFrame = account.mayListen();
+            awaitsItsFrame = energyAccount.mayListen();
             if (awaitsItsFrame && ++tries < QUICK_TRIES) {
                 dueUs = nowUs + QUICK_PAUSE_US + Math.floorMod(board.random(), QUICK_PAUSE_US);
             } else {

@@ -23,7 +23,7 @@ public final class Backlog {
     private long heartbeat;
 
     public Backlog(long logged, long loggedAtMs, int boards) {
-        this.roomBytes = Room.BACKLOG_BYTES * boards;
+        this.roomBytes = RamBudget.BACKLOG_BYTES * boards;
         this.logged = logged;
         this.loggedAtMs = loggedAtMs;
     }

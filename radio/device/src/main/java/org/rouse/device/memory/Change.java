@@ -87,15 +87,15 @@ public sealed interface Change {
     record Spent(long ms) implements Change {}
 
     /** In a checkpoint: a tuple of the bag, or a sample that is held back. */
-    record Kept(int point, Stored tuple, boolean held) implements Change {}
+    record Kept(int point, StoredTuple tuple, boolean held) implements Change {}
 
     /** In a checkpoint: a sensor whose newest sample says that it has no reading. */
     record Unreadable(int point) implements Change {}
 
     /** In a checkpoint: a hold that is in force. */
     record Holding(long id, Op.Hold op) implements Change {
-        public Stored tuple() {
-            return new Stored(id, op.value(), 0);
+        public StoredTuple tuple() {
+            return new StoredTuple(id, op.value(), 0);
         }
     }
 

@@ -13,7 +13,7 @@ import org.rouse.wire.Op;
 /** A device's tuples, point by point and oldest first, and what an op means for them. */
 public final class DeviceBag {
     private final List<DevicePoint> points;
-    private final List<List<Stored>> tuples = new ArrayList<>();
+    private final List<List<StoredTuple>> tuples = new ArrayList<>();
 
     public DeviceBag(List<DevicePoint> points) {
         this.points = points;
@@ -28,14 +28,14 @@ public final class DeviceBag {
         return copy;
     }
 
-    public List<Stored> of(int point) {
+    public List<StoredTuple> of(int point) {
         return tuples.get(point);
     }
 
     public List<Entry> entries() {
         List<Entry> entries = new ArrayList<>();
         for (int point = 0; point < points.size(); point++) {
-            for (Stored tuple : of(point)) {
+            for (StoredTuple tuple : of(point)) {
                 entries.add(new Entry(tuple.id(), Tuple.point(points.get(point).name(), tuple.value())));
             }
         }
@@ -44,8 +44,8 @@ public final class DeviceBag {
 
     public int bytes() {
         int bytes = 0;
-        for (List<Stored> ofPoint : tuples) {
-            for (Stored tuple : ofPoint) {
+        for (List<StoredTuple> ofPoint : tuples) {
+            for (StoredTuple tuple : ofPoint) {
                 bytes += tuple.bytes();
             }
         }
@@ -53,7 +53,7 @@ public final class DeviceBag {
     }
 
     /** A sensor's or an actuator's tuple replaces the one before it. */
-    public void add(int point, Stored tuple) {
+    public void add(int point, StoredTuple tuple) {
         DevicePoint.Role role = points.get(point).role();
         if (role == DevicePoint.Role.SENSOR || role == DevicePoint.Role.ACTUATOR) {
             of(point).clear();
@@ -67,13 +67,13 @@ public final class DeviceBag {
     }
 
     /** Carries out the op at this index of this part, and gives the tuple that it put or took. */
-    public Optional<Stored> perform(long number, int index, Op op) {
+    public Optional<StoredTuple> perform(long number, int index, Op op) {
         if (op instanceof Op.Put put) {
-            Stored tuple = new Stored(DeviceTupleIds.put(number, index), put.value(), 0);
+            StoredTuple tuple = new StoredTuple(DeviceTupleIds.put(number, index), put.value(), 0);
             add(op.point(), tuple);
             return Optional.of(tuple);
         }
-        Optional<Stored> taken = op.writes() && !isClaim(op) ? find(op) : Optional.empty();
+        Optional<StoredTuple> taken = op.writes() && !isClaim(op) ? find(op) : Optional.empty();
         taken.ifPresent(of(op.point())::remove);
         return taken;
     }
@@ -82,11 +82,11 @@ public final class DeviceBag {
         return op instanceof Op.Hold || op instanceof Op.Release;
     }
 
-    private Optional<Stored> find(Op op) {
+    private Optional<StoredTuple> find(Op op) {
         return of(op.point()).stream().filter(named(op)).findFirst();
     }
 
-    private static Predicate<Stored> named(Op op) {
+    private static Predicate<StoredTuple> named(Op op) {
         if (op instanceof Op.Rd rd) {
             return tuple -> rd.condition().accepts(tuple.value());
         } else if (op instanceof Op.None none) {

@@ -66,7 +66,7 @@ public final class Holds {
     }
 
     /** The hold that drives the point's output: the newest of the highest level. */
-    public @Nullable Stored highest(int point) {
+    public @Nullable StoredTuple highest(int point) {
         return holds.isEmpty()
                 ? null
                 : holds.stream()

@@ -49,7 +49,7 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
     public static int bytesFor(List<Op> ops) {
         int bytes = DevicePool.LOCK_BYTES + OpCodec.sizeOf(ops);
         for (Op op : ops) {
-            bytes += op instanceof Op.Put put ? Stored.bytesFor(put.value()) : 0;
+            bytes += op instanceof Op.Put put ? StoredTuple.bytesFor(put.value()) : 0;
             bytes += op instanceof Op.Hold hold ? Holds.bytesFor(hold) : 0;
         }
         return bytes;

@@ -38,7 +38,7 @@ public final class Memory {
     private final LinkMemory link = new LinkMemory();
     private final List<Change.Kept> held = new ArrayList<>();
     private final TreeSet<Integer> unreadable = new TreeSet<>();
-    private Plant plant;
+    private DeviceOutputs deviceOutputs;
     private Backlog backlog;
 
     private int address;
@@ -53,7 +53,7 @@ public final class Memory {
 
     public Memory(List<DevicePoint> points) {
         this.points = points;
-        this.plant = new Plant(points, List.of());
+        this.deviceOutputs = new DeviceOutputs(points, List.of());
         this.backlog = new Backlog(0, 0, boards());
     }
 
@@ -105,9 +105,10 @@ public final class Memory {
         } else if (change instanceof Change.Logged logged) {
             backlog.dropUpTo(logged.sample());
         } else if (change instanceof Change.Lapsed lapsed) {
-            plant.lapse(lapsed, effects);
+            deviceOutputs.lapse(lapsed, effects);
         } else if (change instanceof Change.Expired expired) {
-            plant.bag
+            deviceOutputs
+                    .bag
                     .perform(0, 0, new Op.GetEvent(expired.point(), expired.sample()))
                     .ifPresent(event -> effects.add(new OutsideEffect.Expire(expired.point(), event)));
         } else {
@@ -126,7 +127,7 @@ public final class Memory {
         finished.forEach(number -> changes.add(new Change.Released(number)));
         changes.addAll(began.values());
         for (int point = 0; point < points.size(); point++) {
-            for (Stored tuple : plant.bag.of(point)) {
+            for (StoredTuple tuple : deviceOutputs.bag.of(point)) {
                 changes.add(new Change.Kept(point, tuple, false));
             }
         }
@@ -147,7 +148,7 @@ public final class Memory {
             }
         }
         changes.addAll(held);
-        changes.addAll(plant.holds.checkpoint());
+        changes.addAll(deviceOutputs.holds.checkpoint());
         if (installed != null) {
             changes.add(0, installed);
         }
@@ -222,7 +223,7 @@ public final class Memory {
     }
 
     public boolean hasRoomForNumber() {
-        return finished.size() + locks.size() < Room.NUMBERS;
+        return finished.size() + locks.size() < RamBudget.NUMBERS;
     }
 
     public @Nullable Lock lock(long number) {
@@ -235,15 +236,15 @@ public final class Memory {
     }
 
     public DeviceBag bag() {
-        return plant.bag;
+        return deviceOutputs.bag;
     }
 
     public Holds holds() {
-        return plant.holds;
+        return deviceOutputs.holds;
     }
 
-    public @Nullable Stored output(int point) {
-        return plant.output(point);
+    public @Nullable StoredTuple output(int point) {
+        return deviceOutputs.output(point);
     }
 
     public Backlog backlog() {
@@ -281,7 +282,7 @@ public final class Memory {
         return retainedBytes > 0;
     }
 
-    /** For each board's worth of points, so that the limits in {@link Room} hold for large wired equipment too. */
+    /** For each board's worth of points, so that the limits in {@link RamBudget} hold for large wired equipment too. */
     public int poolBytes() {
         return (liveBytes() + retainedBytes) / boards();
     }
@@ -291,9 +292,10 @@ public final class Memory {
     }
 
     private int liveBytes() {
-        int bytes = plant.bag.bytes() + plant.holds.bytes() + began.size() * Room.BEGAN_BYTES;
+        int bytes = deviceOutputs.bag.bytes() + deviceOutputs.holds.bytes() + began.size() * RamBudget.BEGAN_BYTES;
         for (Lock lock : locks.values()) {
-            bytes += Lock.bytesFor(lock.ops()) + (lock.basis() instanceof Lock.Ready ? Room.FOR_READY_VALUE_BYTES : 0);
+            bytes += Lock.bytesFor(lock.ops())
+                    + (lock.basis() instanceof Lock.Ready ? RamBudget.FOR_READY_VALUE_BYTES : 0);
         }
         for (Change.Kept kept : held) {
             bytes += kept.tuple().bytes();
@@ -308,9 +310,9 @@ public final class Memory {
 
     /** A sensor's newest numbered reading, whether published or held back. */
     public @Nullable Value newestAt(int point) {
-        Value newest = plant.bag.of(point).isEmpty()
+        Value newest = deviceOutputs.bag.of(point).isEmpty()
                 ? null
-                : plant.bag.of(point).get(0).value();
+                : deviceOutputs.bag.of(point).get(0).value();
         for (Change.Kept kept : held) {
             newest = kept.point() == point ? kept.tuple().value() : newest;
         }
@@ -334,11 +336,11 @@ public final class Memory {
         if (change instanceof Change.OfLink ofLink) {
             link.apply(ofLink);
         } else if (change instanceof Change.Holding hold) {
-            plant.holds.add(hold);
+            deviceOutputs.holds.add(hold);
         } else if (change instanceof Change.Began part) {
             began.put(part.number(), part);
         } else if (change instanceof Change.Aged aged) {
-            plant.holds.age(aged);
+            deviceOutputs.holds.age(aged);
         } else if (change instanceof Change.Installed stamp) {
             installed = stamp;
         } else if (change instanceof Change.Unreadable sensor) {
@@ -350,7 +352,7 @@ public final class Memory {
             if (kept.held()) {
                 held.add(kept);
             } else {
-                plant.bag.add(kept.point(), kept.tuple());
+                deviceOutputs.bag.add(kept.point(), kept.tuple());
             }
         } else if (change instanceof Change.Counted counted) {
             backlog = new Backlog(counted.logged(), counted.loggedAtMs(), boards());
@@ -367,7 +369,7 @@ public final class Memory {
         began.clear();
         held.clear();
         unreadable.clear();
-        plant = new Plant(points, joined.tuples());
+        deviceOutputs = new DeviceOutputs(points, joined.tuples());
         backlog = new Backlog(0, 0, boards());
         address = joined.address();
         incarnation = joined.incarnation();
@@ -391,7 +393,7 @@ public final class Memory {
         } else if (value != null && points.get(sampled.point()).role() != DevicePoint.Role.ACTUATOR) {
             unreadable.remove(sampled.point());
             long atMs = points.get(sampled.point()).role() == DevicePoint.Role.EVENT ? sampled.atMs() : 0;
-            Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
+            StoredTuple tuple = new StoredTuple(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
             held.add(new Change.Kept(sampled.point(), tuple, true));
             publishUnblocked(effects);
         }
@@ -417,7 +419,7 @@ public final class Memory {
             throw new IllegalStateException("part " + number + " is applied without its lock");
         }
         Change.Began timed = began.get(number);
-        plant.perform(
+        deviceOutputs.perform(
                 lock,
                 timed != null && timed.shared() ? OptionalLong.of(timed.afterMs()) : OptionalLong.empty(),
                 effects);
@@ -445,14 +447,14 @@ public final class Memory {
                     .anyMatch(lock -> lock.holdsBack(point, role, sample.tuple().value()));
             if (!blocked[point]) {
                 samples.remove();
-                plant.bag.add(point, sample.tuple());
+                deviceOutputs.bag.add(point, sample.tuple());
                 effects.add(new OutsideEffect.Publish(point, sample.tuple()));
             }
         }
         for (int point : unreadable) {
             if (locks().stream().noneMatch(lock -> lock.reads(point))) {
-                plant.bag.of(point).forEach(reading -> effects.add(new OutsideEffect.Expire(point, reading)));
-                plant.bag.of(point).clear();
+                deviceOutputs.bag.of(point).forEach(reading -> effects.add(new OutsideEffect.Expire(point, reading)));
+                deviceOutputs.bag.of(point).clear();
             }
         }
     }

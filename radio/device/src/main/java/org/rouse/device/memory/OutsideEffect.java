@@ -27,14 +27,14 @@ public sealed interface OutsideEffect {
         }
     }
 
-    record Publish(int point, Stored tuple) implements OutsideEffect {
+    record Publish(int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.publish(point, tuple.value(), tuple.id());
         }
     }
 
-    record Expire(int point, Stored tuple) implements OutsideEffect {
+    record Expire(int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.expire(point, tuple.value(), tuple.id());
@@ -62,28 +62,28 @@ public sealed interface OutsideEffect {
         }
     }
 
-    record Act(long number, int point, Stored tuple) implements OutsideEffect {
+    record Act(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.act(number, point, tuple.value(), tuple.id());
         }
     }
 
-    record Base(long number, int point, Stored tuple) implements OutsideEffect {
+    record Base(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.base(number, point, tuple.value(), tuple.id());
         }
     }
 
-    record Hold(long number, int point, Stored tuple) implements OutsideEffect {
+    record Hold(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.hold(number, point, tuple.value(), tuple.id());
         }
     }
 
-    record Drop(long number, int point, Stored tuple) implements OutsideEffect {
+    record Drop(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.drop(number, point, tuple.value(), tuple.id());
@@ -97,21 +97,21 @@ public sealed interface OutsideEffect {
         }
     }
 
-    record Lapse(int point, Stored tuple) implements OutsideEffect {
+    record Lapse(int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.lapse(point, tuple.value(), tuple.id());
         }
     }
 
-    record Add(long number, int point, Stored tuple) implements OutsideEffect {
+    record Add(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.add(number, point, tuple.value(), tuple.id());
         }
     }
 
-    record Take(long number, int point, Stored tuple) implements OutsideEffect {
+    record Take(long number, int point, StoredTuple tuple) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {
             log.take(number, point, tuple.value(), tuple.id());

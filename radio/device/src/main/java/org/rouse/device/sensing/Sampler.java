@@ -13,7 +13,7 @@ import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
-import org.rouse.device.Chassis;
+import org.rouse.device.BoardServices;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
@@ -22,8 +22,8 @@ import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Room;
-import org.rouse.device.memory.Stored;
+import org.rouse.device.memory.RamBudget;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Value;
@@ -47,14 +47,14 @@ public final class Sampler {
     private static final long EARLY_EVENT_US = 10 * Uptime.SECOND;
 
     /** As many as a backlog can hold. */
-    private static final int MOST_UNTOLD = Room.BACKLOG_BYTES / Backlog.bytesFor(null);
+    private static final int MOST_UNTOLD = RamBudget.BACKLOG_BYTES / Backlog.bytesFor(null);
 
     /** No tuple holds more places after its point. */
     private static final int MOST_PLACES = 18;
 
     private record Sensed(Reading reading, long atUptimeUs) {}
 
-    private final Chassis board;
+    private final BoardServices board;
     private final Memory memory;
     private final ChangeLog changes;
     private final Voter voter;
@@ -73,7 +73,7 @@ public final class Sampler {
     private boolean owesBoot;
     private long clockAtBootMs;
 
-    public Sampler(Chassis board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
+    public Sampler(BoardServices board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
         this.board = board;
         this.memory = memory;
         this.changes = changes;
@@ -189,7 +189,7 @@ public final class Sampler {
 
     public void tick() {
         for (int point = 0; point < memory.points().size(); point++) {
-            for (Stored event : expiring(point)) {
+            for (StoredTuple event : expiring(point)) {
                 if (event.atMs() + memory.points().get(point).expiresMs() <= nowMs()) {
                     changes.write(new Change.Expired(point, DeviceTupleIds.sampleNumber(event.id())));
                 }
@@ -204,7 +204,7 @@ public final class Sampler {
     public long nextUs() {
         long nextUs = Uptime.NEVER;
         for (int point = 0; point < memory.points().size(); point++) {
-            for (Stored event : expiring(point)) {
+            for (StoredTuple event : expiring(point)) {
                 nextUs = Math.min(
                         nextUs, (event.atMs() + memory.points().get(point).expiresMs() - clockAtBootMs) * MS);
             }
@@ -231,7 +231,7 @@ public final class Sampler {
             numberEvent(event, board.uptimeUs());
             voter.sensed(event);
         } else if (earlyEvents.size() < EARLY_EVENTS
-                && Backlog.bytesFor(event.value()) <= Room.BACKLOG_BYTES / EARLY_EVENTS) {
+                && Backlog.bytesFor(event.value()) <= RamBudget.BACKLOG_BYTES / EARLY_EVENTS) {
             earlyEvents.add(new Sensed(event, board.uptimeUs()));
         }
     }
@@ -266,7 +266,7 @@ public final class Sampler {
         if (inGap.get(point)) {
             boolean wouldFit = !isNews
                     || !isValid(reading)
-                    || (fits(reading, memory.heldAt(point), Room.POOL_FOR_READINGS_BYTES)
+                    || (fits(reading, memory.heldAt(point), RamBudget.POOL_FOR_READINGS_BYTES)
                             && memory.backlog().hasRoomFor(reading.value()));
             if (!wouldFit || !number(Kind.OVERFLOW, point, null, board.uptimeUs())) {
                 return false;
@@ -282,7 +282,7 @@ public final class Sampler {
             numberEvent(reading, late.atUptimeUs);
         } else if (!owesBoot
                 && isNews(reading)
-                && fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)) {
+                && fits(reading, memory.heldAt(reading.point()), RamBudget.POOL_FOR_READINGS_BYTES)) {
             number(Kind.READING, reading.point(), reading, late.atUptimeUs);
         }
     }
@@ -294,7 +294,7 @@ public final class Sampler {
     private boolean numberReading(Reading reading) {
         int point = reading.point();
         return isValid(reading)
-                ? fits(reading, memory.heldAt(point), Room.POOL_FOR_READINGS_BYTES)
+                ? fits(reading, memory.heldAt(point), RamBudget.POOL_FOR_READINGS_BYTES)
                         && number(Kind.READING, point, reading, board.uptimeUs())
                 : number(Kind.NO_READING, point, null, board.uptimeUs());
     }
@@ -305,7 +305,7 @@ public final class Sampler {
         return deadband != null && last != null && last.isWithin(deadband, reading.value());
     }
 
-    private List<Stored> expiring(int point) {
+    private List<StoredTuple> expiring(int point) {
         if (roleOf(point) != DevicePoint.Role.EVENT
                 || memory.points().get(point).expiresMs() == 0) {
             return List.of();
@@ -338,7 +338,7 @@ public final class Sampler {
         int point = event.point();
         int tuples = memory.bag().of(point).size() + memory.heldAt(point);
         if (owesBoot
-                || !fits(event, tuples, Room.POOL_FOR_EVENTS_BYTES)
+                || !fits(event, tuples, RamBudget.POOL_FOR_EVENTS_BYTES)
                 || !number(Kind.READING, point, event, atUptimeUs)) {
             lose(point, atUptimeUs);
         }
@@ -358,7 +358,7 @@ public final class Sampler {
     }
 
     private boolean fitsAFrame(Value value) {
-        return ValueCodec.sizeOf(value) <= board.payloadLimitBytes() - Room.BESIDE_A_SAMPLES_VALUE_BYTES;
+        return ValueCodec.sizeOf(value) <= board.payloadLimitBytes() - RamBudget.BESIDE_A_SAMPLES_VALUE_BYTES;
     }
 
     private static Reading rounded(Reading reading) {
@@ -372,9 +372,9 @@ public final class Sampler {
     }
 
     private boolean fits(Reading reading, int tuples, int poolLimitBytes) {
-        return tuples < Room.TUPLES_A_POINT
+        return tuples < RamBudget.TUPLES_A_POINT
                 && fitsAFrame(reading.value())
-                && memory.poolBytes() + Stored.bytesFor(reading.value()) <= poolLimitBytes;
+                && memory.poolBytes() + StoredTuple.bytesFor(reading.value()) <= poolLimitBytes;
     }
 
     private boolean number(Kind kind, int point, @Nullable Reading reading, long atUptimeUs) {

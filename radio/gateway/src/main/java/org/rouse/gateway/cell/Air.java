@@ -29,7 +29,7 @@ public final class Air {
     private final RadioTiming timing = new RadioTiming();
     private final Tickets frames = new Tickets();
     private final Tickets calls = new Tickets();
-    private final Strain strain;
+    private final ProcessorPressure strain;
     private final RadioWatch ofFrames;
     private final RadioWatch ofCalls;
     private int epoch;
@@ -59,11 +59,11 @@ public final class Air {
         this.link = link;
         ofFrames = new RadioWatch(loop);
         ofCalls = new RadioWatch(loop);
-        strain = new Strain(loop);
+        strain = new ProcessorPressure(loop);
         agedUs = loop.nowUs();
     }
 
-    public Strain strain() {
+    public ProcessorPressure strain() {
         return strain;
     }
 

@@ -44,7 +44,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final long boot;
     private final GatewayLink link;
     private final Air air;
-    private final FrameRation ration;
+    private final FrameQuota ration;
     private final RadioPolicy policy;
 
     private final Set<Peer> peers = new TreeSet<>(Comparator.comparingInt(Peer::address));
@@ -83,7 +83,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.boot = random.nextLong() | 1;
         this.link = new GatewayLink(secret, boot >>> 1);
         this.air = new Air(loop, radio, link);
-        this.ration = new FrameRation(loop, () -> strain() > 0, air.strain()::isBehind);
+        this.ration = new FrameQuota(loop, () -> strain() > 0, air.strain()::isBehind);
         this.policy = policies.apply(air);
         heardUs = loop.nowUs();
         radio.listen(this);
@@ -290,7 +290,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private void endJam(long nowUs) {
         if (nowUs - heardUs > SHORTEST_JAM_US) {
             for (Peer other : peers) {
-                if (other.silence().resumesAfter(nowUs - heardUs, nowUs)) {
+                if (other.retryBackoff().resumesAfter(nowUs - heardUs, nowUs)) {
                     policy.changed(other);
                 }
             }

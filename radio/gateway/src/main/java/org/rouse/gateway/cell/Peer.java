@@ -34,7 +34,7 @@ public final class Peer {
 
     final PartBook parts = new PartBook();
     final UnloggedSamples samples = new UnloggedSamples();
-    final Joining joining = new Joining();
+    final JoinHandshake joining = new JoinHandshake();
     final ShortNumbers.Sender numbers = new ShortNumbers.Sender();
     int place;
     int incarnation;
@@ -101,8 +101,8 @@ public final class Peer {
 
     private final long hardwareId;
     private final PathEstimate path;
-    private final Silence silence = new Silence();
-    private Windows windows;
+    private final RetryBackoff retryBackoff = new RetryBackoff();
+    private ListenWindows listenWindows;
     private DeviceSpec spec;
     private final int address;
     private boolean hearsCalls;
@@ -115,7 +115,7 @@ public final class Peer {
         this.address = spec.getAddress();
         this.hearsCalls = spec.getOnDemand();
         this.hardwareId = Units.hardwareId(spec);
-        this.windows = new Windows(spec.getWakePeriodMs() * 1_000L, path);
+        this.listenWindows = new ListenWindows(spec.getWakePeriodMs() * 1_000L, path);
     }
 
     public int address() {
@@ -161,12 +161,12 @@ public final class Peer {
         return path;
     }
 
-    public Silence silence() {
-        return silence;
+    public RetryBackoff retryBackoff() {
+        return retryBackoff;
     }
 
-    public Windows windows() {
-        return windows;
+    public ListenWindows listenWindows() {
+        return listenWindows;
     }
 
     /** The time by which its offers are dated. */
@@ -274,7 +274,7 @@ public final class Peer {
 
     /** Whether its errands can wait for its windows, where they cost it nothing. The shard says when it can wait no longer. */
     public boolean canWaitForWindow(long nowUs) {
-        return isProbed(nowUs) && hasOnlyRoutineErrands(nowUs) && windows.isPhaseKnown();
+        return isProbed(nowUs) && hasOnlyRoutineErrands(nowUs) && listenWindows.isPhaseKnown();
     }
 
     public List<Downlink> errands(long nowUs) {
@@ -293,13 +293,13 @@ public final class Peer {
             errands.add(
                     pings
                             ? new Downlink.Ping(address())
-                            : windows.attend(address(), ATTEND_FOR_MS, nowUs < urgentUntilUs, nowUs));
+                            : listenWindows.attend(address(), ATTEND_FOR_MS, nowUs < urgentUntilUs, nowUs));
         }
         return errands;
     }
 
     public Downlink attend(int forMs, long nowUs) {
-        return windows.attend(address(), forMs, false, nowUs);
+        return listenWindows.attend(address(), forMs, false, nowUs);
     }
 
     /** The earliest time at which a frame may find it listening without a call. */
@@ -308,7 +308,7 @@ public final class Peer {
         for (Part part : parts.all()) {
             soughtSinceUs = Math.min(soughtSinceUs, part.sinceUs());
         }
-        return windows.nextUs(nowUs, soughtSinceUs);
+        return listenWindows.nextUs(nowUs, soughtSinceUs);
     }
 
     /**
@@ -316,14 +316,14 @@ public final class Peer {
      * chance.
      */
     public void unanswered(long nowUs, double chanceOfAnswer) {
-        silence.unanswered(nowUs, chanceOfAnswer);
-        if (silence.isSilent()) {
+        retryBackoff.unanswered(nowUs, chanceOfAnswer);
+        if (retryBackoff.isSilent()) {
             tell(item().setSilent(true));
             if (!hearsCalls()) {
                 // Its phase may be wrong. Tries that were paced would never find the right one; sweeps have their own
                 // pace.
-                windows.forget();
-                silence.unpace();
+                listenWindows.forget();
+                retryBackoff.unpace();
             }
         }
     }
@@ -333,7 +333,7 @@ public final class Peer {
     }
 
     int radioVersion() {
-        return spoken.next(silence.isSilent());
+        return spoken.next(retryBackoff.isSilent());
     }
 
     Downlink.StageAge ageOf(Start start, long nowUs) {
@@ -370,24 +370,24 @@ public final class Peer {
 
             @Override
             public @Nullable Cover cover(int point) {
-                return point < spec.getPointsCount() ? Translation.cover(point, spec.getPoints(point)) : null;
+                return point < spec.getPointsCount() ? MessageTranslator.cover(point, spec.getPoints(point)) : null;
             }
         };
     }
 
     /** From a frame that has just come. */
     void learnWindows(long nowUs, int windowInMs, int attentiveMs, boolean isPrompt) {
-        windows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs, isPrompt);
+        listenWindows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs, isPrompt);
         phaseWantedUntilUs = Long.MIN_VALUE;
         if (hearsCalls()) {
-            windows.trust();
+            listenWindows.trust();
         }
     }
 
     void respecify(DeviceSpec next) {
         owesGroups |= incarnation != 0 && !next.getGroupsList().equals(spec.getGroupsList());
         if (next.getWakePeriodMs() != spec.getWakePeriodMs()) {
-            windows = new Windows(next.getWakePeriodMs() * 1_000L, path);
+            listenWindows = new ListenWindows(next.getWakePeriodMs() * 1_000L, path);
         }
         spec = next;
         hearsCalls = next.getOnDemand();

@@ -36,7 +36,7 @@ final class ShardItems {
             reincarnate(peer, member.getIncarnation());
             // What was heard of another incarnation must not answer a probe for this one.
             peer.heardUs = Long.MIN_VALUE / 2;
-            peer.windows().endAttention();
+            peer.listenWindows().endAttention();
             peer.joining.forgetChallenge();
         }
         peer.formerIncarnation = member.getFormerIncarnation();
@@ -80,7 +80,7 @@ final class ShardItems {
             case LOGGED -> peer.loggedNews |= peer.samples.log(item.getLogged());
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
-            case EXPECT -> peer.windows().pace.wanted(nowUs);
+            case EXPECT -> peer.listenWindows().pace.wanted(nowUs);
             case RELEASE, LEASE, HAND_BACK, KIND_NOT_SET -> {}
         }
     }
@@ -158,7 +158,7 @@ final class ShardItems {
 
     private static boolean load(Peer peer, Part part, Prepare prepare) {
         try {
-            return part.prepare(prepare, Translation.ops(prepare.getOpsList()), peer.floor);
+            return part.prepare(prepare, MessageTranslator.ops(prepare.getOpsList()), peer.floor);
         } catch (IllegalArgumentException e) {
             LOG.warn("Refused part {} of {}: {}", part.number(), peer.spec().getName(), e.getMessage());
             return false;
@@ -207,7 +207,7 @@ final class ShardItems {
             peer.stamps.welcomed();
         }
         try {
-            peer.joining.welcome(peer, Translation.welcome(peer, welcome, peer.floor));
+            peer.joining.welcome(peer, MessageTranslator.welcome(peer, welcome, peer.floor));
         } catch (IllegalArgumentException e) {
             LOG.warn("Dropped the welcome of {}: {}", peer.spec().getName(), e.getMessage());
         }
@@ -226,12 +226,14 @@ final class ShardItems {
     }
 
     private static void probe(Peer peer, Effort effort, long nowUs) {
-        long attentiveUs = peer.windows().attentiveForUs(nowUs);
+        long attentiveUs = peer.listenWindows().attentiveForUs(nowUs);
         if (peer.hearsCalls() && nowUs - peer.heardUs < JUST_HEARD_US) {
             peer.tell(peer.item().setReachableMs(0));
             return;
         }
-        if (!peer.hearsCalls() && attentiveUs > JUST_HEARD_US && !peer.silence().isSilent()) {
+        if (!peer.hearsCalls()
+                && attentiveUs > JUST_HEARD_US
+                && !peer.retryBackoff().isSilent()) {
             peer.tell(peer.item().setReachableMs((int) (attentiveUs / 1_000)).setPresumed(true));
             if (attentiveUs >= Peer.ATTENTIVE_ENOUGH_US && !effort.getRoutine()) {
                 return;
@@ -243,13 +245,13 @@ final class ShardItems {
         peer.probedUntilUs = nowUs + PROBE_LASTS_US;
         if (!effort.getRoutine()) {
             peer.soughtUntilUs = peer.probedUntilUs;
-        } else if (peer.hearsCalls() && !peer.windows().isPhaseKnown()) {
+        } else if (peer.hearsCalls() && !peer.listenWindows().isPhaseKnown()) {
             peer.phaseWantedUntilUs = peer.probedUntilUs;
         }
         if (effort.getUrgency() == Effort.Lane.SAFETY) {
             peer.urgentUntilUs = peer.probedUntilUs;
             if (peer.hearsCalls()) {
-                peer.silence().hurry();
+                peer.retryBackoff().hurry();
             }
         }
     }

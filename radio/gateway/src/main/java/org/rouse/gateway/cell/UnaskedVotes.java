@@ -65,7 +65,7 @@ final class UnaskedVotes {
     }
 
     private static void tell(Peer peer, Uplink.Vote vote, Offer.Kind kind, long waitedUs, long nowUs) {
-        Offer offer = Translation.offer(vote, kind, peer.offerTimeUs(nowUs));
+        Offer offer = MessageTranslator.offer(vote, kind, peer.offerTimeUs(nowUs));
         peer.tell(peer.item().setOffer(offer.toBuilder().setWaitedMs((int) (waitedUs / 1_000))));
     }
 }

@@ -18,9 +18,9 @@ final class UplinkItems {
     private UplinkItems() {}
 
     static void take(Peer peer, GatewayLink.Received frame, long nowUs) {
-        boolean wasSilent = peer.silence().isSilent();
+        boolean wasSilent = peer.retryBackoff().isSilent();
         peer.heardUs = nowUs;
-        peer.silence().end();
+        peer.retryBackoff().end();
         peer.joining.joined();
         if (!frame.overtaken()) {
             peer.newestCount = frame.count();
@@ -37,7 +37,7 @@ final class UplinkItems {
             } else if (item instanceof Uplink.Applied applied) {
                 over(peer, applied.number(), frame);
             } else if (item instanceof Uplink.Began began) {
-                applied(peer, began.number(), peer.item().setBegan(Translation.began(began)));
+                applied(peer, began.number(), peer.item().setBegan(MessageTranslator.began(began)));
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
                 peer.overThrough = Math.max(peer.overThrough, over.through());
@@ -51,7 +51,7 @@ final class UplinkItems {
                 peer.owesGroups = false;
                 peer.knowsGroups = true;
             } else if (item instanceof Uplink.Spending spending) {
-                peer.tell(peer.item().setSpending(Translation.spending(spending)));
+                peer.tell(peer.item().setSpending(MessageTranslator.spending(spending)));
             }
         }
         if (!peer.hearsCalls() && frame.version() == GatewayLink.VERSION) {
@@ -99,11 +99,11 @@ final class UplinkItems {
             if (item instanceof Uplink.Vote vote
                     && vote.answer() != Answer.RETRY
                     && !vote.answer().isUnasked()) {
-                peer.tell(peer.item().setIncarnation(incarnation).setVote(Translation.vote(vote)));
+                peer.tell(peer.item().setIncarnation(incarnation).setVote(MessageTranslator.vote(vote)));
             } else if (item instanceof Uplink.Pong) {
                 peer.tell(peer.item().setIncarnation(incarnation));
             } else if (item instanceof Uplink.Sample sample) {
-                peer.tell(peer.item().setIncarnation(incarnation).setSample(Translation.sample(sample)));
+                peer.tell(peer.item().setIncarnation(incarnation).setSample(MessageTranslator.sample(sample)));
             }
         }
     }
@@ -115,9 +115,9 @@ final class UplinkItems {
         }
         // The first boot follows the join, whose phase is still good.
         if (heard.kind() == Uplink.Sample.Kind.BOOT && heard.number() > 1) {
-            peer.windows().forget();
+            peer.listenWindows().forget();
         }
-        Sample sample = Translation.sample(heard);
+        Sample sample = MessageTranslator.sample(heard);
         if (sample.hasAgeMs()) {
             sample = sample.toBuilder()
                     .setAgeMs(sample.getAgeMs() + peer.path().crossingUs() / 1_000)
@@ -150,7 +150,7 @@ final class UplinkItems {
                     peer, peer.stamps.dated(vote, frame.count(), peer.offerTimeUs(nowUs)), frame.wasShort(), nowUs);
             return;
         }
-        Vote.Builder passed = Translation.vote(vote).toBuilder();
+        Vote.Builder passed = MessageTranslator.vote(vote).toBuilder();
         if (part != null && part.stage() == Stage.ASKING && (vote.ask() >= part.ask() || vote.answer() != Answer.OK)) {
             boolean isOurs = part.enteredUs() - peer.enrolledUs > SESSION_SETTLES_US;
             if (vote.ask() >= part.ask() && (isOurs || part.isFirstAskedHere())) {
@@ -158,7 +158,7 @@ final class UplinkItems {
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
-            peer.windows().pace.voted();
+            peer.listenWindows().pace.voted();
         }
         if (part != null && locked) {
             part.heardLocked(vote, false);

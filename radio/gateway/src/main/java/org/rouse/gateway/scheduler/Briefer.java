@@ -62,7 +62,7 @@ final class Briefer {
     private final Groups.Membership groups;
     private @Nullable Brief told;
     private boolean unbriefed;
-    private final Heat samples = new Heat();
+    private final UsageRate samples = new UsageRate();
     private boolean chatty;
     private boolean first = true;
     private boolean hasBeenAsked;
@@ -157,10 +157,10 @@ final class Briefer {
     }
 
     /** The fewest copies that are all lost with at most the knob's chance. */
-    int copies(Tuning.Values knobs, Knob miss) {
+    int copies(Tuning.Values knobs, TuningParameter miss) {
         double loss = (1 - peer.path().delivery())
                 / (1
-                        + (miss == Knob.REPORT_MISS
+                        + (miss == TuningParameter.REPORT_MISS
                                         ? channel.timing().spread()
                                         : channel.timing().answerSpread())
                                 / 2);
@@ -188,7 +188,7 @@ final class Briefer {
                 ? peer.offerWaste().lastHeldUs()
                 : 0;
         long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
-        double callsUs = knobs.us(Knob.RECEIPT_MS)
+        double callsUs = knobs.us(TuningParameter.RECEIPT_MS)
                 + timing.spread() * hops * timing.hopUs(0)
                 + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
                 + timing.slowerCallUs();
@@ -197,11 +197,12 @@ final class Briefer {
         boolean reserved = timing.isFragile() && !inCrowd;
         double turnUs = reserved
                 ? (double) channel.slotUs(hops, 0)
-                : knobs.of(Knob.TURN_PATHS) * spread * hops * timing.hopUs(0);
+                : knobs.of(TuningParameter.TURN_PATHS) * spread * hops * timing.hopUs(0);
         // With reservations, a call needs only as many turns as fill the time until the next.
         int turn = reserved ? groups.turn() % (int) Math.ceil((double) timing.callUs() / turnUs) : groups.turn();
-        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
-                + timing.slowerCallUs() * (2.0 + hops) / 1_000;
+        double listenMs =
+                knobs.of(TuningParameter.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
+                        + timing.slowerCallUs() * (2.0 + hops) / 1_000;
         int listensMs = wide && !inCrowd && peer.has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
@@ -209,22 +210,22 @@ final class Briefer {
                 offers && called && !isUnheard() && slowLogUs == 0,
                 (inCrowd || wide)
                         ? peer.hasCurrentFirmware() && timing.contention() == 0
-                        : knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
+                        : knobs.of(TuningParameter.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
-                        ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))
+                        ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, TuningParameter.REPORT_MISS))
                         : 1,
-                inCrowd || reserved ? 1 : copies(knobs, Knob.VOTE_MISS),
-                wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(Knob.ASKS))),
+                inCrowd || reserved ? 1 : copies(knobs, TuningParameter.VOTE_MISS),
+                wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(TuningParameter.ASKS))),
                 ms(turnUs * turn),
-                ms((knobs.us(Knob.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
+                ms((knobs.us(TuningParameter.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
                 ms((double) (roundTripUs + slowLogUs)),
                 ms(chatty ? 3 * framesUs : offers && !wastes && called && !inCrowd ? callsUs : framesUs + slowLogUs),
                 inCrowd ? CROWD_CALLS_MS : ms((double) timing.callUs()),
-                ms((double) knobs.us(Knob.GUARD_MS)),
-                called ? ms((double) (knobs.us(Knob.MEET_MS) + timing.slowerCallUs())) : 0,
+                ms((double) knobs.us(TuningParameter.GUARD_MS)),
+                called ? ms((double) (knobs.us(TuningParameter.MEET_MS) + timing.slowerCallUs())) : 0,
                 listensMs,
                 inCrowd ? CROWD_CALLED_MS : listensMs,
-                chatty ? (int) (Heat.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
+                chatty ? (int) (UsageRate.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
                 inCrowd
                         ? LAZY_ACK_MS
                         : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS),
@@ -248,7 +249,7 @@ final class Briefer {
 
     /** If it hears and is not heard, each call would leave it locked under a number that nobody knows to release. */
     private boolean isUnheard() {
-        return peer.hearsCalls() && peer.silence().isSilent();
+        return peer.hearsCalls() && peer.retryBackoff().isSilent();
     }
 
     private static int ms(double us) {

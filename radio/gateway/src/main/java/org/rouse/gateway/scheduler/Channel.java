@@ -34,7 +34,7 @@ final class Channel {
     /** Paths longer than this lose so much that they need their copies. */
     private static final double DEEP_HOPS = 3.5;
 
-    final Bursts bursts = new Bursts();
+    final BurstDetector burstDetector = new BurstDetector();
     final Reservations reservations = new Reservations();
     private final Air air;
     private final Tuning tuning;
@@ -71,7 +71,7 @@ final class Channel {
                 : Math.max(0, Math.min(1, timing().meanHops() - 2));
 
         pressure = load * (1 + FAR_PRESSURE * farness);
-        inBursts = bursts.areLikely();
+        inBursts = burstDetector.areLikely();
         step = Tuning.step(load * (1 + FAR_LOAD * farness), inBursts);
         usualStep = Tuning.step(pressure, inBursts);
     }
@@ -147,8 +147,8 @@ final class Channel {
         votesAwaitedUs = 0;
         farVotesAwaited = false;
         for (Contact contact : asked) {
-            crowdIsAsked |= contact.asking.isOfCrowd();
-            if (contact.asking.wantsVote()) {
+            crowdIsAsked |= contact.answerRequester.isOfCrowd();
+            if (contact.answerRequester.wantsVote()) {
                 votesAwaitedUs += contact.answerUs() / contact.delivery();
                 farVotesAwaited |= contact.hops() > 2;
             }
@@ -157,8 +157,8 @@ final class Channel {
 
     /** How much further apart the spare copies of an outcome go, so that votes can pass. */
     long yieldUs(Tuning.Values knobs) {
-        return (farVotesAwaited ? knobs.us(Knob.SPARE_YIELD_MS) : 0)
-                + (long) (knobs.of(Knob.SPARE_YIELD_SHARE) * Math.min(votesAwaitedUs, MOST_AWAITED_US));
+        return (farVotesAwaited ? knobs.us(TuningParameter.SPARE_YIELD_MS) : 0)
+                + (long) (knobs.of(TuningParameter.SPARE_YIELD_SHARE) * Math.min(votesAwaitedUs, MOST_AWAITED_US));
     }
 
     /** Whether a missing answer says nothing of its device: the channel is full, or the gateway itself is behind. */

@@ -9,7 +9,7 @@ import org.rouse.wire.Brief;
 import org.rouse.wire.Uplink;
 
 /**
- * The scheduler's dealings with one device. It may be {@link Asking asked} for something, and be {@link Telling told}
+ * The scheduler's dealings with one device. It may be {@link AnswerRequester asked} for something, and be {@link OutcomeSender told}
  * something. Both rest on when it listens, which follows from its last frame and its brief.
  */
 final class Contact {
@@ -27,8 +27,8 @@ final class Contact {
     final Peer peer;
     final Channel channel;
     final Briefer briefer;
-    final Asking asking;
-    final Telling telling;
+    final AnswerRequester answerRequester;
+    final OutcomeSender outcomeSender;
     final ReportReceipt receipt;
     final Groups.Membership groups;
     private final Worklist worklist;
@@ -60,8 +60,8 @@ final class Contact {
         this.channel = channel;
         groups = cellsGroups.membershipOf(this);
         briefer = new Briefer(peer, channel, groups);
-        asking = new Asking(this);
-        telling = new Telling(this);
+        answerRequester = new AnswerRequester(this);
+        outcomeSender = new OutcomeSender(this);
         receipt = new ReportReceipt(this);
     }
 
@@ -81,8 +81,8 @@ final class Contact {
         for (Part part : peer.parts()) {
             awaitsOutcome |= part.stage() == Part.Stage.VOTED;
         }
-        telling.changed();
-        asking.changed();
+        outcomeSender.changed();
+        answerRequester.changed();
         stir();
     }
 
@@ -114,8 +114,8 @@ final class Contact {
     /** Whether a firing of this age needs the channel more than others. One that is far later waits for something else. */
     boolean isLate(long ageUs) {
         RadioTiming timing = channel.timing();
-        double lateUs =
-                (double) knobs().us(Knob.LATE_MS) * (1 + timing.contention() * 3 / 4) + 3.0 * timing.slowerCallUs();
+        double lateUs = (double) knobs().us(TuningParameter.LATE_MS) * (1 + timing.contention() * 3 / 4)
+                + 3.0 * timing.slowerCallUs();
         return ageUs > lateUs && ageUs < 3 * lateUs;
     }
 
@@ -149,7 +149,7 @@ final class Contact {
 
     /** Whether a call would now be taken for one about an outcome that it has just had. */
     boolean ignoresCalls(long nowUs) {
-        return nowUs + 2 * channel.timing().callUs() < telling.firstToldUs() + brief().callMs() * 1_000L;
+        return nowUs + 2 * channel.timing().callUs() < outcomeSender.firstToldUs() + brief().callMs() * 1_000L;
     }
 
     /** One that hears calls goes on listening, since the gateway takes it to be within reach whenever it is not asleep. */
@@ -157,7 +157,7 @@ final class Contact {
         return peer.hasCurrentFirmware()
                 && !peer.hearsCalls()
                 && !peer.hasUnloggedSamples()
-                && !asking.wantsVote()
+                && !answerRequester.wantsVote()
                 && listensFromUs <= nowUs
                 && nowUs < listensUntilUs;
     }
@@ -169,8 +169,8 @@ final class Contact {
 
     /** Catches up with the books and the clock. */
     void review(long nowUs) {
-        telling.review(nowUs);
-        asking.review(nowUs);
+        outcomeSender.review(nowUs);
+        answerRequester.review(nowUs);
     }
 
     /** The books have yet to take these items in. */
@@ -205,7 +205,7 @@ final class Contact {
                 // A repeat may be its last before it goes quiet.
                 boolean repeats = part != null && part.stage() != Part.Stage.ASKING;
                 long stillUs = Math.max(brief().listenMs() * 1_000L, listensUntilUs - nowUs);
-                waitsUs = Math.max(waitsUs, repeats ? stillUs : asking.listensAfterUs(vote));
+                waitsUs = Math.max(waitsUs, repeats ? stillUs : answerRequester.listensAfterUs(vote));
             } else if (item instanceof Uplink.Vote vote && vote.answer() == Uplink.Answer.RETRY) {
                 waitsUs = Math.max(waitsUs, Brief.AFTER_CALL_MS * 1_000L);
             } else if (item instanceof Uplink.Spending && manner.asleep()) {
@@ -226,7 +226,7 @@ final class Contact {
             long fromUs = naps ? Math.max(nowUs, sampledUs + brief().meetMs() * 1_000L) : nowUs;
             listens(fromUs, Math.max(fromUs, nowUs - leadUs()) + waitsUs - Math.min(MARGIN_US, waitsUs / 4));
         }
-        telling.heard(items, offers && sampledUs != NEVER, nowUs);
-        asking.heard(items, nowUs);
+        outcomeSender.heard(items, offers && sampledUs != NEVER, nowUs);
+        answerRequester.heard(items, nowUs);
     }
 }

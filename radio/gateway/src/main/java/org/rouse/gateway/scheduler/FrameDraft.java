@@ -48,9 +48,9 @@ final class FrameDraft {
     /** Whether all that is wanted is to find a device in its scheduled window. */
     static boolean isSought(Contact contact, long nowUs) {
         return !contact.peer.hearsCalls()
-                && contact.peer.windows().attentiveForUs(nowUs) == 0
+                && contact.peer.listenWindows().attentiveForUs(nowUs) == 0
                 && !contact.peer.hasOnlyRoutineErrands(nowUs)
-                && !contact.asking.wantsVote();
+                && !contact.answerRequester.wantsVote();
     }
 
     OutgoingFrame frame() {
@@ -76,11 +76,11 @@ final class FrameDraft {
             return;
         }
         if (contact.peer.hasReplies()) {
-            contact.peer.packReplies(frame, contact.briefer.copies(contact.knobs(), Knob.REPORT_MISS));
-        } else if (contact.telling.pack(frame, false, false, handedUs)) {
+            contact.peer.packReplies(frame, contact.briefer.copies(contact.knobs(), TuningParameter.REPORT_MISS));
+        } else if (contact.outcomeSender.pack(frame, false, false, handedUs)) {
             brief(contact, contact.toldDelivery());
-            contact.telling.sent(handedUs, own);
-            contact.asking.dismissed(handedUs + contact.leadUs());
+            contact.outcomeSender.sent(handedUs, own);
+            contact.answerRequester.dismissed(handedUs + contact.leadUs());
         }
     }
 
@@ -93,7 +93,7 @@ final class FrameDraft {
         }
         if ((channel.isReserved()
                         ? answerSlotsUs > LATEST_TURN_US
-                        : answersUs > contact.knobs().us(Knob.ANSWERS_MS))
+                        : answersUs > contact.knobs().us(TuningParameter.ANSWERS_MS))
                 || frame.isNearlyFull()
                 || !frame.canReach(contact.peer)
                 || !takesOnce(contact)) {
@@ -104,23 +104,23 @@ final class FrameDraft {
                 ? (int) (answerSlotsUs / Downlink.Turn.STEP_US)
                 : (int) Math.round(answersUs
                         * channel.timing().answerSpread()
-                        * contact.knobs().of(Knob.TURN_PATHS)
+                        * contact.knobs().of(TuningParameter.TURN_PATHS)
                         / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
         if (steps > 0) {
             frame.add(peer, turn);
         }
-        boolean polls = !contact.asking.wantsVote() && contact.telling.pollsUs() <= handedUs;
-        boolean told = contact.telling.pack(frame, polls, true, handedUs);
+        boolean polls = !contact.answerRequester.wantsVote() && contact.outcomeSender.pollsUs() <= handedUs;
+        boolean told = contact.outcomeSender.pack(frame, polls, true, handedUs);
         boolean prepares = packPrepares(contact);
         boolean asks = packErrands(peer) || prepares || (told && polls);
-        double listens = Math.max(contact.asking.chase().listensAt(handedUs + contact.leadUs()), 0.1);
+        double listens = Math.max(contact.answerRequester.missingAnswer().listensAt(handedUs + contact.leadUs()), 0.1);
         if (told) {
-            contact.telling.sent(handedUs, false);
+            contact.outcomeSender.sent(handedUs, false);
         }
         if (asks) {
             // A brief would make each of a window's many tries twice as long.
-            if (prepares || !contact.asking.isOnlyChance(handedUs)) {
+            if (prepares || !contact.answerRequester.isOnlyChance(handedUs)) {
                 brief(contact, listens * contact.delivery());
             }
             turnsUs.put(contact, (long) turn.steps() * Downlink.Turn.STEP_US);
@@ -164,7 +164,7 @@ final class FrameDraft {
         }
         turnsUs.forEach((contact, turnUs) -> {
             contact.stir();
-            contact.asking.asked(handedUs, nowUs + (contact.hops() - 1) * hopUs, turnUs, left);
+            contact.answerRequester.asked(handedUs, nowUs + (contact.hops() - 1) * hopUs, turnUs, left);
         });
     }
 
@@ -188,18 +188,19 @@ final class FrameDraft {
             }
             if (part.isTentative()
                     || !peer.maySend(part)
-                    || !frame.addPrepare(peer, part, contact.asking.hints(part, part.isOfCrowd(), handedUs))) {
+                    || !frame.addPrepare(peer, part, contact.answerRequester.hints(part, part.isOfCrowd(), handedUs))) {
                 break;
             }
             part.sent(true, handedUs);
             contact.briefer.asked();
         }
         boolean any = frame.sizeBytes() > sizeBefore;
-        boolean runsOut = peer.windows().attentiveForUs(handedUs) < STAYS_ATTENTIVE_MS * 750L;
-        boolean inSteadyUse = handedUs - contact.asking.heat().usedBeforeUs() < STAYS_ATTENTIVE_MS * 1_000L;
+        boolean runsOut = peer.listenWindows().attentiveForUs(handedUs) < STAYS_ATTENTIVE_MS * 750L;
+        boolean inSteadyUse =
+                handedUs - contact.answerRequester.usageRate().usedBeforeUs() < STAYS_ATTENTIVE_MS * 1_000L;
         if (any
                 && !peer.hearsCalls()
-                && ((runsOut && inSteadyUse) || peer.windows().isTooSlow(handedUs))) {
+                && ((runsOut && inSteadyUse) || peer.listenWindows().isTooSlow(handedUs))) {
             frame.add(peer, peer.attend(STAYS_ATTENTIVE_MS, handedUs));
         }
         return any;
@@ -212,7 +213,7 @@ final class FrameDraft {
     /** The floor goes with the first, since a device honours short outcomes only once it has heard a whole number. */
     private void brief(Contact contact, double chance) {
         Peer peer = contact.peer;
-        if (briefs == MOST_BRIEFS || contact.asking.isOfCrowd() || contact.telling.isOfCrowd()) {
+        if (briefs == MOST_BRIEFS || contact.answerRequester.isOfCrowd() || contact.outcomeSender.isOfCrowd()) {
             return;
         }
         contact.briefer

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
-import org.rouse.gateway.scheduler.Asking.Rank;
+import org.rouse.gateway.scheduler.AnswerRequester.Rank;
 import org.rouse.platform.Loop;
 
 /**
@@ -26,7 +26,7 @@ final class Framer {
     private static final int SHARE_A_FRAME = 20;
 
     private static final Comparator<Contact> LEAST_TOLD =
-            Comparator.comparingDouble(contact -> contact.peer.hasReplies() ? -1 : -contact.telling.missed());
+            Comparator.comparingDouble(contact -> contact.peer.hasReplies() ? -1 : -contact.outcomeSender.missed());
 
     private final Loop loop;
     private final Air air;
@@ -54,7 +54,7 @@ final class Framer {
         long againUs = Contact.NEVER;
         toTell.clear();
         for (Contact contact : told) {
-            long dueUs = contact.peer.hasReplies() ? nowUs : contact.telling.dueUs(nowUs);
+            long dueUs = contact.peer.hasReplies() ? nowUs : contact.outcomeSender.dueUs(nowUs);
             if (dueUs <= nowUs) {
                 toTell.add(contact);
             } else {
@@ -63,7 +63,7 @@ final class Framer {
         }
         toAsk.clear();
         for (Contact contact : asked) {
-            if (contact.asking.wantsFrame(nowUs, false)) {
+            if (contact.answerRequester.wantsFrame(nowUs, false)) {
                 long readyUs = channel.isReserved() ? nowUs : channel.clearUs() - horizonUs(contact, nowUs);
                 againUs = Math.min(againUs, readyUs);
                 if (readyUs <= nowUs) {
@@ -76,7 +76,7 @@ final class Framer {
             channel.reservations.noFrameWaits();
             return againUs;
         }
-        long gapEndsUs = sentUs + channel.knobs(1).us(Knob.FRAME_GAP_MS);
+        long gapEndsUs = sentUs + channel.knobs(1).us(TuningParameter.FRAME_GAP_MS);
         if (gapEndsUs > nowUs && channel.timing().contention() == 0 && mayWaitForGap(asked)) {
             return gapEndsUs;
         }
@@ -117,10 +117,12 @@ final class Framer {
     private boolean mayWaitForGap(List<Contact> asked) {
         boolean may = true;
         for (Contact contact : toAsk) {
-            may &= contact.asking.rank() != Rank.SAFETY;
+            may &= contact.answerRequester.rank() != Rank.SAFETY;
         }
         for (Contact contact : toTell) {
-            may &= !contact.telling.isForSafety() && !contact.peer.hasReplies() && !contact.telling.isOfCrowd();
+            may &= !contact.outcomeSender.isForSafety()
+                    && !contact.peer.hasReplies()
+                    && !contact.outcomeSender.isOfCrowd();
         }
         for (Contact contact : asked) {
             may &= contact.peer.hearsCalls();
@@ -133,7 +135,7 @@ final class Framer {
             return null;
         }
         for (Contact contact : asked) {
-            if (contact.asking.isStarved(nowUs)) {
+            if (contact.answerRequester.isStarved(nowUs)) {
                 return contact;
             }
         }
@@ -142,7 +144,7 @@ final class Framer {
 
     private void fill(FrameDraft draft, List<Contact> asked, List<Contact> told, long nowUs) {
         for (Contact contact : toAsk) {
-            if (contact.asking.isOnlyChance(nowUs)) {
+            if (contact.answerRequester.isOnlyChance(nowUs)) {
                 draft.ask(contact);
             }
         }
@@ -159,7 +161,7 @@ final class Framer {
             for (Contact contact : toTell) {
                 if (farthest ? contact.hops() == hops : contact.hops() < hops) {
                     // An outcome alone would send to sleep a device that is about to be asked.
-                    if (!(contact.asking.wantsFrame(nowUs, true) && draft.ask(contact))) {
+                    if (!(contact.answerRequester.wantsFrame(nowUs, true) && draft.ask(contact))) {
                         draft.tell(contact, true);
                     }
                 }
@@ -171,13 +173,13 @@ final class Framer {
             }
         }
         for (Contact contact : asked) {
-            boolean reached = contact.hops() <= draft.hops() && contact.asking.rank() != Rank.SPARE;
-            if (roomToAsk && reached && contact.asking.wantsFrame(nowUs, true)) {
+            boolean reached = contact.hops() <= draft.hops() && contact.answerRequester.rank() != Rank.SPARE;
+            if (roomToAsk && reached && contact.answerRequester.wantsFrame(nowUs, true)) {
                 draft.ask(contact);
             }
         }
         for (Contact contact : told) {
-            if (contact.hops() <= draft.hops() && contact.telling.rides(nowUs)) {
+            if (contact.hops() <= draft.hops() && contact.outcomeSender.rides(nowUs)) {
                 draft.tell(contact, false);
             }
         }
@@ -186,18 +188,20 @@ final class Framer {
     private void fillForSafety(FrameDraft draft, List<Contact> asked, boolean many, long nowUs) {
         // Among many that are told something, a safety vote must still find room.
         int first = many ? Math.min(toAsk.size(), SHARE_A_FRAME / 4) : 0;
-        for (int place = 0; place < first && toAsk.get(place).asking.rank() == Rank.SAFETY; place++) {
+        for (int place = 0; place < first && toAsk.get(place).answerRequester.rank() == Rank.SAFETY; place++) {
             draft.ask(toAsk.get(place));
         }
         // Or else the outcomes of a busy cell would fill every frame.
-        for (int place = 0; place < asked.size() && asked.get(place).asking.rank() == Rank.SAFETY; place++) {
+        for (int place = 0;
+                place < asked.size() && asked.get(place).answerRequester.rank() == Rank.SAFETY;
+                place++) {
             Contact contact = asked.get(place);
-            if (!contact.asking.isOfCrowd() && contact.asking.wantsFrame(nowUs, false)) {
+            if (!contact.answerRequester.isOfCrowd() && contact.answerRequester.wantsFrame(nowUs, false)) {
                 draft.ask(contact);
             }
         }
         for (Contact contact : toTell) {
-            if (contact.telling.isForSafety() && !contact.asking.wantsFrame(nowUs, true)) {
+            if (contact.outcomeSender.isForSafety() && !contact.answerRequester.wantsFrame(nowUs, true)) {
                 draft.tell(contact, true);
             }
         }
@@ -205,17 +209,17 @@ final class Framer {
 
     /** How long a queue the frame may meet. A device that hears no calls listens only for moments, which it must not miss. */
     private long horizonUs(Contact contact, long nowUs) {
-        Rank rank = contact.asking.rank();
-        if (contact.asking.isOnlyChance(nowUs)
+        Rank rank = contact.answerRequester.rank();
+        if (contact.answerRequester.isOnlyChance(nowUs)
                 || (rank != Rank.SPARE
-                        && contact.asking.isInWindow(nowUs)
-                        && contact.peer.windows().attentiveForUs(nowUs) > 0)) {
+                        && contact.answerRequester.isInWindow(nowUs)
+                        && contact.peer.listenWindows().attentiveForUs(nowUs) > 0)) {
             return Integer.MAX_VALUE;
         }
         return rank == Rank.SPARE
                 ? 0
                 : Math.max(
                         rank == Rank.SAFETY ? SAFETY_HORIZON_US : 0,
-                        contact.knobs().us(Knob.ASK_HORIZON_MS));
+                        contact.knobs().us(TuningParameter.ASK_HORIZON_MS));
     }
 }

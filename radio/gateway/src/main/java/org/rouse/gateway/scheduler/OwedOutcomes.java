@@ -12,7 +12,7 @@ import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink.Ack;
 
 /**
- * How far each of one device's outcomes has got. {@link Telling} says when the copies go.
+ * How far each of one device's outcomes has got. {@link OutcomeSender} says when the copies go.
  *
  * <pre>
  * blind --told often enough--> a release is gone, and a commit waits --its acknowledgement is overdue--> polled for
@@ -203,7 +203,7 @@ final class OwedOutcomes {
 
     /** Ends the blind copies. */
     void settle() {
-        if (!any && !peer.silence().isSilent()) {
+        if (!any && !peer.retryBackoff().isSilent()) {
             return;
         }
         for (Part part : peer.parts()) {
@@ -224,7 +224,7 @@ final class OwedOutcomes {
                         && !contact.channel.losesToCollisions();
                 told.pollUs = (told.mayHaveActed && !told.prompt && hasRoom ? told.earliestUs : fromUs) + waitsUs;
             }
-            if (told != null && (!told.prompt || peer.silence().isSilent())) {
+            if (told != null && (!told.prompt || peer.retryBackoff().isSilent())) {
                 peer.released(part);
             }
         }

@@ -2,7 +2,7 @@ package org.rouse.gateway.scheduler;
 
 import java.util.Comparator;
 import java.util.List;
-import org.rouse.gateway.scheduler.Asking.Rank;
+import org.rouse.gateway.scheduler.AnswerRequester.Rank;
 
 /**
  * Clears a busy cell's channels for a {@code safety} transaction. Going first is not enough there, since the work that
@@ -35,15 +35,15 @@ final class RightOfWay {
      * are so few that the others lose little. Those that are asked something are in order, before and after.
      */
     static void pressOverduePolls(List<Contact> asked) {
-        if (asked.isEmpty() || asked.get(0).asking.rank() != Rank.SAFETY) {
+        if (asked.isEmpty() || asked.get(0).answerRequester.rank() != Rank.SAFETY) {
             return;
         }
         asked.stream()
-                .filter(contact ->
-                        contact.asking.isAckOverdue() && contact.peer.silence().tries() < 2 * TRIES)
+                .filter(contact -> contact.answerRequester.isAckOverdue()
+                        && contact.peer.retryBackoff().tries() < 2 * TRIES)
                 .limit(PRESSED_POLLS)
-                .forEach(contact -> contact.asking.press());
-        asked.sort(Asking.ORDER);
+                .forEach(contact -> contact.answerRequester.press());
+        asked.sort(AnswerRequester.ORDER);
     }
 
     /** Takes out those that must stand back. Those that are asked something are in order, before and after. */
@@ -55,29 +55,33 @@ final class RightOfWay {
         reviewedUs = nowUs;
         waited = false;
         for (int place = 0;
-                !waited && place < asked.size() && asked.get(place).asking.rank() == Rank.SAFETY;
+                !waited
+                        && place < asked.size()
+                        && asked.get(place).answerRequester.rank() == Rank.SAFETY;
                 place++) {
             Contact contact = asked.get(place);
-            waited = contact.asking.wantsVote()
+            waited = contact.answerRequester.wantsVote()
                     && contact.peer.hearsCalls()
-                    && contact.peer.silence().tries() < TRIES;
+                    && contact.peer.retryBackoff().tries() < TRIES;
         }
         if (!waited || (load < ABOVE_LOAD && asked.size() + told.size() < Contact.WIDE)) {
             return;
         }
         if (asked.stream()
-                        .filter(contact -> contact.asking.rank() == Rank.SAFETY)
-                        .mapToInt(contact -> contact.asking.isOfWide() ? 1 : STRAGGLERS + 1)
+                        .filter(contact -> contact.answerRequester.rank() == Rank.SAFETY)
+                        .mapToInt(contact -> contact.answerRequester.isOfWide() ? 1 : STRAGGLERS + 1)
                         .sum()
                 <= STRAGGLERS) {
             return;
         }
         if (share < MOST_SHARE) {
-            asked.removeIf(contact -> contact.asking.rank() != Rank.SAFETY && !contact.asking.isAckOverdue());
-            told.removeIf(contact -> contact.telling.onlyLogsToASleeper() && contact.asking.rank() != Rank.SAFETY);
+            asked.removeIf(contact ->
+                    contact.answerRequester.rank() != Rank.SAFETY && !contact.answerRequester.isAckOverdue());
+            told.removeIf(contact ->
+                    contact.outcomeSender.onlyLogsToASleeper() && contact.answerRequester.rank() != Rank.SAFETY);
         } else {
-            asked.sort(Comparator.comparingLong(
-                    contact -> contact.asking.rank() == Rank.SPARE ? Long.MAX_VALUE : contact.asking.orderUs()));
+            asked.sort(Comparator.comparingLong(contact ->
+                    contact.answerRequester.rank() == Rank.SPARE ? Long.MAX_VALUE : contact.answerRequester.orderUs()));
         }
     }
 }

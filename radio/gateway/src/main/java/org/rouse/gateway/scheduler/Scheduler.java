@@ -15,7 +15,7 @@ import org.rouse.wire.Uplink;
 
 /**
  * The wake-aware policy. Whenever something changes or a channel falls free, it lists who is to be asked and who is to be
- * told, and lets the {@link Caller} and the {@link Framer} each take what they can.
+ * told, and lets the {@link WakeCaller} and the {@link Framer} each take what they can.
  */
 public final class Scheduler implements RadioPolicy {
     /** Work that waits for room on the channel is looked at this often. */
@@ -33,7 +33,7 @@ public final class Scheduler implements RadioPolicy {
     private final Channel channel;
     private final Groups groups = new Groups();
     private final RightOfWay rightOfWay = new RightOfWay();
-    private final Caller caller;
+    private final WakeCaller wakeCaller;
     private final Framer framer;
     private final Worklist worklist = new Worklist();
 
@@ -56,7 +56,7 @@ public final class Scheduler implements RadioPolicy {
     public Scheduler(Loop loop, Air air, Tuning tuning) {
         this.loop = loop;
         this.channel = new Channel(air, tuning);
-        this.caller = new Caller(loop, air, channel, this::planSoon);
+        this.wakeCaller = new WakeCaller(loop, air, channel, this::planSoon);
         this.framer = new Framer(loop, air, channel, this::planSoon);
     }
 
@@ -68,7 +68,7 @@ public final class Scheduler implements RadioPolicy {
         if (followsReport && reporter != null) {
             reporter.transaction = effort.getTransaction();
         }
-        contact(peer).asking.expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
+        contact(peer).answerRequester.expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
     }
 
     @Override
@@ -93,11 +93,11 @@ public final class Scheduler implements RadioPolicy {
             reportedUs = nowUs;
             reporter = contact;
         }
-        channel.bursts.lost(peer.path().lostBeforeNewest(), contact.delivery());
-        if (Caller.answeredOnlyToItsName(contact) && !channel.isCongested(nowUs)) {
+        channel.burstDetector.lost(peer.path().lostBeforeNewest(), contact.delivery());
+        if (WakeCaller.answeredOnlyToItsName(contact) && !channel.isCongested(nowUs)) {
             peer.doubtGroups();
         }
-        boolean awaited = contact.asking.awaitsAnswer();
+        boolean awaited = contact.answerRequester.awaitsAnswer();
         contact.heard(items, nowUs);
         if (awaited && !isAnyAnswerAwaited()) {
             channel.answered(nowUs);
@@ -106,7 +106,7 @@ public final class Scheduler implements RadioPolicy {
 
     private boolean isAnyAnswerAwaited() {
         for (Contact contact : worklist.active()) {
-            if (contact.asking.awaitsAnswer()) {
+            if (contact.answerRequester.awaitsAnswer()) {
                 return true;
             }
         }
@@ -163,31 +163,33 @@ public final class Scheduler implements RadioPolicy {
         for (Contact contact : worklist.active()) {
             againUs = Math.min(againUs, nextLookUs(contact, nowUs));
         }
-        asked.sort(Asking.ORDER);
+        asked.sort(AnswerRequester.ORDER);
         RightOfWay.pressOverduePolls(asked);
         channel.setAsked(asked);
         markCrowds();
         offerNaps(nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
-        caller.call(asked, told, nowUs);
+        wakeCaller.call(asked, told, nowUs);
         planAt(Math.max(nowUs + 1, Math.min(againUs, framer.send(asked, told, nowUs))));
     }
 
     private long nextLookUs(Contact contact, long nowUs) {
 
         // The end of a call brings a plan anyway, and a frame that waits for room says when to look again.
-        long askUs = !caller.isCalling() && contact.asking.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
-        long tellUs = contact.telling.isIdle(nowUs) ? Contact.NEVER : nowUs + 10 * LOOK_EVERY_US;
+        long askUs =
+                !wakeCaller.isCalling() && contact.answerRequester.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
+        long tellUs = contact.outcomeSender.isIdle(nowUs) ? Contact.NEVER : nowUs + 10 * LOOK_EVERY_US;
         tellUs = Math.min(tellUs, Math.max(nowUs + LOOK_EVERY_US, contact.receipt.dueUs(nowUs)));
-        return Math.min(Math.min(askUs, tellUs), contact.asking.nextUs(nowUs));
+        return Math.min(Math.min(askUs, tellUs), contact.answerRequester.nextUs(nowUs));
     }
 
     /** Lets those that have voted sleep until their transaction's last device next listens by itself. */
     private void offerNaps(long nowUs) {
         Map<Long, Long> untilUs = new HashMap<>(0);
         for (Contact contact : asked) {
-            if (!contact.peer.hearsCalls() && contact.asking.wantsVote()) {
-                untilUs.merge(contact.asking.transaction(), contact.asking.reachableUs(nowUs), Math::max);
+            if (!contact.peer.hearsCalls() && contact.answerRequester.wantsVote()) {
+                untilUs.merge(
+                        contact.answerRequester.transaction(), contact.answerRequester.reachableUs(nowUs), Math::max);
             }
         }
         if (untilUs.isEmpty()) {
@@ -196,7 +198,7 @@ public final class Scheduler implements RadioPolicy {
         for (Contact contact : locked) {
             long napUs = Math.min(untilUs.getOrDefault(contact.transaction, nowUs) - nowUs, LONGEST_NAP_US);
             if (napUs > SHORTEST_NAP_US && contact.mayNap(nowUs)) {
-                contact.telling.nap(nowUs + napUs);
+                contact.outcomeSender.nap(nowUs + napUs);
                 contact.stir();
                 if (!told.contains(contact)) {
                     told.add(contact);
@@ -212,16 +214,16 @@ public final class Scheduler implements RadioPolicy {
         }
         Map<Long, Integer> sizes = new HashMap<>();
         asked.stream()
-                .filter(contact -> contact.asking.isOfWide())
-                .forEach(contact -> sizes.merge(contact.asking.transaction(), 1, Integer::sum));
+                .filter(contact -> contact.answerRequester.isOfWide())
+                .forEach(contact -> sizes.merge(contact.answerRequester.transaction(), 1, Integer::sum));
         for (Contact contact : asked) {
-            if (sizes.getOrDefault(contact.asking.transaction(), 0) >= Contact.WIDE) {
-                contact.asking.setOfCrowd();
+            if (sizes.getOrDefault(contact.answerRequester.transaction(), 0) >= Contact.WIDE) {
+                contact.answerRequester.setOfCrowd();
             }
             for (Part part : contact.peer.parts()) {
                 if (sizes.getOrDefault(part.effort().getTransaction(), 0) >= Contact.WIDE) {
                     part.setOfCrowd();
-                    contact.telling.changed();
+                    contact.outcomeSender.changed();
                 }
             }
         }

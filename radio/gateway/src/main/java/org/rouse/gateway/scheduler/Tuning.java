@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The value of each {@link Knob} in a calm cell, in a crowded one, in a full one, and where losses come in bursts. Between calm and
+ * The value of each {@link TuningParameter} in a calm cell, in a crowded one, in a full one, and where losses come in bursts. Between calm and
  * full, values are blended geometrically by the channel's load. They are for a device one hop out. The column {@code
  * far} multiplies them for three hops or more, and its root for two, so near rooms can save the airtime that far ones
  * need. A cell is swamped while a crowd of devices has work: what counts then is how much gets done, and not how soon.
@@ -42,7 +42,7 @@ public final class Tuning {
 
     public static final Tuning DEFAULT = parse(shipped());
 
-    private final Map<Column, Map<Knob, Double>> table;
+    private final Map<Column, Map<TuningParameter, Double>> table;
 
     /** By load, with the values for bursts last, and then by hops. */
     private final Values[][] blends = new Values[STEPS + 2][FAR_HOPS];
@@ -53,24 +53,24 @@ public final class Tuning {
     static final class Values {
         private final double[] values;
 
-        private Values(Map<Knob, Double> values) {
-            this.values = Arrays.stream(Knob.values())
+        private Values(Map<TuningParameter, Double> values) {
+            this.values = Arrays.stream(TuningParameter.values())
                     .mapToDouble(knob -> requireNonNull(values.get(knob)))
                     .toArray();
         }
 
         @SuppressWarnings("EnumOrdinal") // Each plan reads dozens.
-        double of(Knob knob) {
+        double of(TuningParameter knob) {
             return values[knob.ordinal()];
         }
 
         /** For a knob in milliseconds. */
-        long us(Knob knob) {
+        long us(TuningParameter knob) {
             return (long) (of(knob) * 1_000);
         }
     }
 
-    private Tuning(Map<Column, Map<Knob, Double>> table) {
+    private Tuning(Map<Column, Map<TuningParameter, Double>> table) {
         this.table = table;
         swamped = new Values(requireNonNull(table.get(Column.SWAMPED)));
         for (int hops = 1; hops <= FAR_HOPS; hops++) {
@@ -81,8 +81,8 @@ public final class Tuning {
     }
 
     private Values blend(int step, double farness) {
-        Map<Knob, Double> blend = new EnumMap<>(Knob.class);
-        for (Knob knob : Knob.values()) {
+        Map<TuningParameter, Double> blend = new EnumMap<>(TuningParameter.class);
+        for (TuningParameter knob : TuningParameter.values()) {
             double crowded = value(knob, Column.CROWDED);
             double beyond =
                     (double) (step - CROWDED_STEP) / (step < CROWDED_STEP ? -CROWDED_STEP : STEPS - CROWDED_STEP);
@@ -95,24 +95,24 @@ public final class Tuning {
 
     /** Reads what {@link #toString} writes. */
     public static Tuning parse(String csv) {
-        Map<Column, Map<Knob, Double>> table = new EnumMap<>(Column.class);
+        Map<Column, Map<TuningParameter, Double>> table = new EnumMap<>(Column.class);
         csv.lines().skip(1).map(line -> line.split(",", -1)).forEach(cells -> {
             int cell = 1;
             for (Column column : Column.values()) {
-                table.computeIfAbsent(column, none -> new EnumMap<>(Knob.class))
-                        .put(Knob.valueOf(cells[0]), Double.valueOf(cells[cell++]));
+                table.computeIfAbsent(column, none -> new EnumMap<>(TuningParameter.class))
+                        .put(TuningParameter.valueOf(cells[0]), Double.valueOf(cells[cell++]));
             }
         });
         return new Tuning(table);
     }
 
-    public double value(Knob knob, Column column) {
+    public double value(TuningParameter knob, Column column) {
         return requireNonNull(requireNonNull(table.get(column)).get(knob), () -> "the tuning lacks " + knob);
     }
 
-    public Tuning with(Knob knob, Column column, double value) {
-        Map<Column, Map<Knob, Double>> changed = new EnumMap<>(table);
-        Map<Knob, Double> values = new EnumMap<>(requireNonNull(table.get(column)));
+    public Tuning with(TuningParameter knob, Column column, double value) {
+        Map<Column, Map<TuningParameter, Double>> changed = new EnumMap<>(table);
+        Map<TuningParameter, Double> values = new EnumMap<>(requireNonNull(table.get(column)));
         values.put(knob, value);
         changed.put(column, values);
         return new Tuning(changed);
@@ -134,7 +134,7 @@ public final class Tuning {
 
     @Override
     public String toString() {
-        return Arrays.stream(Knob.values())
+        return Arrays.stream(TuningParameter.values())
                 .map(knob -> Arrays.stream(Column.values())
                         .map(column -> new BigDecimal(value(knob, column), new MathContext(3))
                                 .stripTrailingZeros()

@@ -76,15 +76,15 @@ final class Worklist {
     /** Gives the time until which the contact can be left alone. */
     private static long list(Contact contact, List<Contact> asked, List<Contact> told, long nowUs) {
         contact.review(nowUs);
-        boolean asks = contact.asking.rank() != Asking.Rank.NONE;
-        boolean tells = !contact.telling.isIdle(nowUs) || contact.peer.hasReplies();
+        boolean asks = contact.answerRequester.rank() != AnswerRequester.Rank.NONE;
+        boolean tells = !contact.outcomeSender.isIdle(nowUs) || contact.peer.hasReplies();
         if (asks) {
             asked.add(contact);
         }
         if (tells) {
             told.add(contact);
         }
-        return asks || tells ? nowUs : contact.telling.pollsUs();
+        return asks || tells ? nowUs : contact.outcomeSender.pollsUs();
     }
 
     private void setRest(Contact contact, long untilUs) {

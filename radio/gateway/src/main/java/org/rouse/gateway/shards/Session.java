@@ -105,8 +105,8 @@ public final class Session {
     private final Transport transport;
     private final HighWaterMarks marks;
     private final List<GatewayItem> outgoing = new ArrayList<>();
-    private final Gathering gathering = new Gathering();
-    private final Turnstile turnstile;
+    private final ItemBatcher itemBatcher = new ItemBatcher();
+    private final CreditGate creditGate;
     private LeaderClock leaderClock = new LeaderClock(0, 0);
     private boolean spendsCredits;
     private boolean flushing;
@@ -140,7 +140,7 @@ public final class Session {
         this.cell = cell;
         this.loop = loop;
         this.transport = transport;
-        turnstile = new Turnstile(loop, new Turnstile.Shard() {
+        creditGate = new CreditGate(loop, new CreditGate.Shard() {
             @Override
             public void send(GatewayItem item) {
                 gather(item);
@@ -204,11 +204,11 @@ public final class Session {
         }
         // The shard takes any word of a device for a sign that it has all of its samples so far.
         if (item.hasSample()
-                && turnstile.needsCredits()
+                && creditGate.needsCredits()
                 && outgoing.stream().anyMatch(earlier -> earlier.getDevice() == item.getDevice())) {
             flushSoon();
         }
-        turnstile.take(item);
+        creditGate.take(item);
     }
 
     private void gather(GatewayItem item) {
@@ -222,7 +222,7 @@ public final class Session {
         }
         outgoing.add(item);
         wake();
-        if (!gathering.canWait(item) && !turnstile.isIncidental(item)) {
+        if (!itemBatcher.canWait(item) && !creditGate.isIncidental(item)) {
             flushSoon();
         }
         if (outgoing.size() == MAX_ITEMS_A_BATCH) {
@@ -297,8 +297,8 @@ public final class Session {
         batchesSent = 0;
         batchesReceived = 0;
         outgoing.clear();
-        gathering.clear();
-        turnstile.reset(roster);
+        itemBatcher.clear();
+        creditGate.reset(roster);
         highestFloor =
                 roster.getMembersList().stream().mapToLong(Member::getFloor).reduce(0, Math::max);
         marks.raise(cell.name(), building, roster.getEpoch(), term, highestFloor);
@@ -314,9 +314,9 @@ public final class Session {
         heard(from);
         leaderClock.heard(batch.getStampUs(), loop.nowUs());
         if (batch.getBatch() == ++batchesReceived) {
-            batch.getItemsList().forEach(gathering::note);
+            batch.getItemsList().forEach(itemBatcher::note);
             batch.getItemsList().forEach(this::noteFloor);
-            turnstile.hear(batch);
+            creditGate.hear(batch);
             slowBeatUs = Math.min(batch.getBeatMs() * 1_000L, GIVE_UP_AFTER_US);
             if (slowBeatUs > 0) {
                 transport.bePatient(from, SLOW_BEATS_EXCUSED * slowBeatUs);
@@ -401,7 +401,7 @@ public final class Session {
                 soughtUs = nowUs;
                 sendTo(members);
             }
-        } else if (hasRested || turnstile.hasNews() || isBatchDue(nowUs)) {
+        } else if (hasRested || creditGate.hasNews() || isBatchDue(nowUs)) {
             sendTo(List.of(leader));
         }
     }
@@ -444,7 +444,7 @@ public final class Session {
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
-            turnstile.describe(message.setSpendsCredits(spendsCredits));
+            creditGate.describe(message.setSpendsCredits(spendsCredits));
             message.setLeaderUs(leaderClock.atLeastUs(flushing ? flushingSinceUs : loop.nowUs()));
         }
         outgoing.clear();

@@ -87,7 +87,7 @@ final class Exchange {
         if (peer.hearsCalls()
                 && onAir == 0
                 && !isAwake(nowUs)
-                && nowUs >= peer.silence().nextTryUs()) {
+                && nowUs >= peer.retryBackoff().nextTryUs()) {
             call();
         }
     }
@@ -170,7 +170,8 @@ final class Exchange {
             judgeUs = NEVER;
             peer.unanswered(nowUs, StrictMath.pow(peer.path().worstDelivery(), 3));
         }
-        long dueUs = Math.max(dueUs(nowUs), Math.max(notBeforeUs, peer.silence().nextTryUs()));
+        long dueUs =
+                Math.max(dueUs(nowUs), Math.max(notBeforeUs, peer.retryBackoff().nextTryUs()));
         if (dueUs > nowUs) {
             stepAt(dueUs);
         } else if (isAwake(nowUs)) {
@@ -215,8 +216,8 @@ final class Exchange {
     /** After a vote, silence may mean a lost commit or a lost acknowledgement, so every other repeat has a call. */
     private boolean isAwake(long nowUs) {
         boolean callsAgain = peer.hearsCalls()
-                && peer.silence().tries() > 0
-                && peer.silence().tries() % 2 == 0;
+                && peer.retryBackoff().tries() > 0
+                && peer.retryBackoff().tries() % 2 == 0;
         return nowUs < calledUntilUs || (nowUs < votedUntilUs && !callsAgain);
     }
 
@@ -316,7 +317,7 @@ final class Exchange {
             onAir--;
             long nowUs = loop.nowUs();
             timeout.frameLeft(nowUs - handedUs, nowUs);
-            boolean canAnswer = peer.hearsCalls() || peer.windows().attentiveForUs(nowUs) > 0;
+            boolean canAnswer = peer.hearsCalls() || peer.listenWindows().attentiveForUs(nowUs) > 0;
             if (wantsAnswer) {
                 askedUs = nowUs;
                 judgeUs = left && canAnswer && nowUs - handedUs < CONGESTED_US ? repeatUs() : NEVER;
@@ -330,7 +331,7 @@ final class Exchange {
     /** A window can be shorter than the timeout, and a try that just misses one would miss them all. */
     private long askAgainUs() {
         long nowUs = loop.nowUs();
-        return peer.hearsCalls() ? repeatUs() : nowUs + peer.windows().spacingUs(nowUs);
+        return peer.hearsCalls() ? repeatUs() : nowUs + peer.listenWindows().spacingUs(nowUs);
     }
 
     private long repeatUs() {
@@ -339,7 +340,7 @@ final class Exchange {
         return nowUs
                 + (peer.hearsCalls()
                         ? afterUs
-                        : Math.max(afterUs, peer.windows().spacingUs(nowUs)));
+                        : Math.max(afterUs, peer.listenWindows().spacingUs(nowUs)));
     }
 
     private void sendLogged() {

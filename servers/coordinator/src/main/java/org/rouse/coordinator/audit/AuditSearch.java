@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.rouse.coordinator.history.Concerns;
+import org.rouse.coordinator.history.NameFilter;
 import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.AlarmIds;
@@ -109,7 +109,7 @@ public final class AuditSearch {
                                 || Stream.of(",", ":")
                                         .anyMatch(end ->
                                                 record.getAction().getDetail().startsWith("alarm " + name + end));
-                    case DECISION -> Concerns.of(record.getDecision(), name);
+                    case DECISION -> NameFilter.of(record.getDecision(), name);
                     case ALARM ->
                         name.equals(alarm.getKind())
                                 || ActionLog.isAbout(alarm.getSubject(), name)

@@ -31,7 +31,7 @@ import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
-import org.rouse.shard.clients.Warrants;
+import org.rouse.shard.clients.RevocationGuard;
 import org.rouse.site.Place;
 
 /**
@@ -93,10 +93,10 @@ final class CatalogLeader {
     void start(boolean overridden) {
         long wallUs = loop.wallUs();
         if (overridden && state.directory().getVersion() + host.directory().getVersion() > 0) {
-            Directory forced = Lineage.forced(state.directory(), host.directory(), wallUs);
-            change(0, logged -> forced, Lineage.renumbered(state, forced.getSiteVersion(), wallUs), result -> {});
+            Directory forced = CatalogEpochs.forced(state.directory(), host.directory(), wallUs);
+            change(0, logged -> forced, CatalogEpochs.renumbered(state, forced.getSiteVersion(), wallUs), result -> {});
         } else if (state.directory().getVersion() == 0) {
-            change(0, founding -> Lineage.founded(founding, host, wallUs), null, result -> {});
+            change(0, founding -> CatalogEpochs.founded(founding, host, wallUs), null, result -> {});
         }
         tick();
     }
@@ -141,7 +141,7 @@ final class CatalogLeader {
             case RESTORE_REVOCATIONS ->
                 revoke(
                         request,
-                        d -> Revoked.restored(
+                        d -> RevocationBackup.restored(
                                 d, request.getRestoreRevocations(), request.getWarrant(), host.firstTokenHash()),
                         result);
             case RENEW_CERTIFICATES ->
@@ -314,7 +314,7 @@ final class CatalogLeader {
     }
 
     private boolean isVoid(Warrant warrant) {
-        return Warrants.voids(Tokens.roll(state.directory()), warrant);
+        return RevocationGuard.voids(Tokens.roll(state.directory()), warrant);
     }
 
     private static Result revoked() {
@@ -352,7 +352,7 @@ final class CatalogLeader {
                 int version = ClusterVersions.of(fact.getDirectory());
                 Action action = Reasons.given(change.action, change.action.getWhy(), version);
                 fact.setAction(
-                        Lineage.isForced(fact.getSite().getSite())
+                        CatalogEpochs.isForced(fact.getSite().getSite())
                                 ? Reasons.undoing(action, state.lastActionUs(), version)
                                 : action);
             }
@@ -376,7 +376,7 @@ final class CatalogLeader {
     /** A plan, a backup and a replacement all take the present version's files for what the buildings run. */
     private void source(long version, Consumer<Result> answer) {
         Result files = source(version);
-        if (isSuccess(files) && version == state.directory().getSiteVersion() && Lineage.isUnsettled(state)) {
+        if (isSuccess(files) && version == state.directory().getSiteVersion() && CatalogEpochs.isUnsettled(state)) {
             RunningPlans.whenKnown(host, state, () -> answer.accept(files), answer);
         } else {
             answer.accept(files);
@@ -438,14 +438,14 @@ final class CatalogLeader {
             }
         }
         if (proposed == null && queue.isEmpty()) {
-            Directory tidy = installer.withInstalls(Lineage.withFoundings(
+            Directory tidy = installer.withInstalls(CatalogEpochs.withFoundings(
                     isMoving() ? tidied(state.directory()) : state.directory(), host, this::isUp));
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }
         }
         if (proposed == null && queue.isEmpty()) {
-            Directory upgraded = Lineage.upgraded(state, host);
+            Directory upgraded = CatalogEpochs.upgraded(state, host);
             if (!upgraded.equals(state.directory())) {
                 change(0, directory -> upgraded, null, result -> {});
             }

@@ -1,7 +1,7 @@
 package org.rouse.coordinator.catalog;
 
 import java.util.List;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -30,6 +30,6 @@ public final class ClusterVersions {
     static boolean canInstall(Directory directory, Release release, List<StoredPlan> plans) {
         int version = of(directory);
         return version >= release.newestVersion()
-                || plans.stream().allMatch(plan -> release.isReadableAt(version, Packing.plan(plan)));
+                || plans.stream().allMatch(plan -> release.isReadableAt(version, Compression.plan(plan)));
     }
 }

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.rouse.coordinator.Consent;
-import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.EditWaivers;
+import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
-import org.rouse.coordinator.plans.Strandings;
+import org.rouse.coordinator.plans.StrandedWork;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
@@ -42,8 +42,8 @@ final class EditSurvey {
 
     private final CatalogHost host;
     private final Loop loop;
-    private final Strandings strandings;
-    private final Disarming disarming;
+    private final StrandedWork strandedWork;
+    private final DisarmedRules disarming;
     private final TupleLosses losses;
     private final Runnable clear;
     private final Consumer<Result> refusal;
@@ -56,27 +56,27 @@ final class EditSurvey {
             CatalogHost host,
             Loop loop,
             List<PlanChange> changes,
-            Consent consent,
+            EditWaivers editWaivers,
             TupleLosses losses,
             Runnable clear,
             Consumer<Result> refusal) {
         this.host = host;
         this.loop = loop;
-        strandings = new Strandings(consent.abandonsHolds() ? List.of() : changes);
-        disarming = new Disarming(changes, consent);
+        strandedWork = new StrandedWork(editWaivers.abandonsHolds() ? List.of() : changes);
+        disarming = new DisarmedRules(changes, editWaivers);
         this.losses = losses;
         this.clear = clear;
         this.refusal = refusal;
-        strandings
+        strandedWork
                 .reseated()
                 .forEach((building, version) ->
                         questions.add(() -> awaitVersion(building, version, loop.nowUs() + PATIENCE_US)));
-        strandings
+        strandedWork
                 .buildingsWithParts()
                 .forEach(
                         building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
-        strandings.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
-        strandings.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
+        strandedWork.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
+        strandedWork.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
         harmed.addAll(disarming.ended());
         disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "")));
         // These go last, so that little time is left for a rule to fill a bag.
@@ -129,7 +129,7 @@ final class EditSurvey {
     /** Only the parts that were pending at the first look count, or a busy device could never be removed. */
     private void awaitParts(String building, Predicate<String> counts, long untilUs) {
         inspect(building, Inspect.newBuilder().setView(Inspect.View.LOCKS).setLimit(OLDEST_LOCKS), found -> {
-            List<String> parts = strandings.amongParts(found.getLocksList()).stream()
+            List<String> parts = strandedWork.amongParts(found.getLocksList()).stream()
                     .filter(counts)
                     .toList();
             if (!parts.isEmpty() && loop.nowUs() < untilUs) {
@@ -149,7 +149,7 @@ final class EditSurvey {
                 .setLimit(DEVICES_A_PAGE);
         inspect(building, page, found -> {
             List<HoldRow> holds = found.getHoldsList();
-            strandsHolds |= stranded.addAll(strandings.among(holds));
+            strandsHolds |= stranded.addAll(strandedWork.among(holds));
             if (holds.size() < DEVICES_A_PAGE) {
                 askNext();
             } else {
@@ -178,7 +178,7 @@ final class EditSurvey {
         read(
                 device,
                 TupleLosses.MOST_READ,
-                found -> stranded.addAll(strandings.amongEvents(
+                found -> stranded.addAll(strandedWork.amongEvents(
                         device,
                         found.getEntriesList().stream()
                                 .map(entry -> entry.getTuple().getFields(0).getText())

@@ -54,7 +54,7 @@ final class RunningPlans {
                                         + " runs newer files than it has, so it cannot tell what is in force; apply the newest files first."
                                         + " Its own last files are those of the version before the forcing"))),
                         next);
-        ask(host, Lineage.plansOfAllShards(state), compare, refusal);
+        ask(host, CatalogEpochs.plansOfAllShards(state), compare, refusal);
     }
 
     private void finishIfAllAnswered() {

@@ -14,17 +14,17 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.IdleEdits;
 import org.rouse.coordinator.plans.LostAddresses;
-import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlanCompiler;
-import org.rouse.coordinator.plans.Refit;
 import org.rouse.coordinator.plans.RuleMoves;
 import org.rouse.coordinator.plans.TupleLosses;
+import org.rouse.coordinator.plans.UnitReplacement;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CellEntry;
@@ -79,13 +79,14 @@ final class SiteEditor {
 
     void apply(CatalogRequest request, Consumer<Result> answer) {
         StoredSite site = request.getApply();
-        Consent consent = new Consent(site.getAbandonHolds(), request.getDisarmList(), request.getDropTuplesList());
-        enqueue(new Edit(request.getId(), site, consent, false, answer, loop.wallUs(), new ArrayList<>()));
+        EditWaivers editWaivers =
+                new EditWaivers(site.getAbandonHolds(), request.getDisarmList(), request.getDropTuplesList());
+        enqueue(new Edit(request.getId(), site, editWaivers, false, answer, loop.wallUs(), new ArrayList<>()));
     }
 
     /** Answers with whatever in the files, or among the disabled rules, stands in the way of this site. */
     void check(StoredSite site, Consumer<Result> answer) {
-        enqueue(new Edit(0, site, Consent.ALL, true, answer, loop.wallUs(), new ArrayList<>()));
+        enqueue(new Edit(0, site, EditWaivers.ALL, true, answer, loop.wallUs(), new ArrayList<>()));
     }
 
     private void enqueue(Edit edit) {
@@ -105,10 +106,10 @@ final class SiteEditor {
         if (edit == null) {
             return;
         }
-        if (Lineage.isUnsettled(state)) {
+        if (CatalogEpochs.isUnsettled(state)) {
             RunningPlans.ask(
                     host,
-                    Lineage.plansOfAllShards(state),
+                    CatalogEpochs.plansOfAllShards(state),
                     plans -> goOn(edit, () -> compileFrom(edit, plans)),
                     why -> goOn(edit, () -> refuse(edit, why)));
         } else {
@@ -125,7 +126,7 @@ final class SiteEditor {
     private void compileFrom(Edit edit, List<StoredPlan> plans) {
         Directory directory = state.directory();
         long version = directory.getSiteVersion() + 1;
-        boolean unsettled = Lineage.isUnsettled(state);
+        boolean unsettled = CatalogEpochs.isUnsettled(state);
         boolean onlyUnits = !unsettled && edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
         boolean stored = hasBeenInForce(edit);
         long heapBytes = host.heapBytes();
@@ -164,7 +165,7 @@ final class SiteEditor {
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
-            TupleLosses losses = new TupleLosses(changes, edit.consent, ClusterVersions.of(directory));
+            TupleLosses losses = new TupleLosses(changes, edit.editWaivers, ClusterVersions.of(directory));
             Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses));
             RenameNotice notice = RenameNotice.newBuilder()
                     .setEdit(edit.id)
@@ -181,7 +182,8 @@ final class SiteEditor {
             };
             draft.summary.addAllWarnings(
                     IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
-            Runnable surveying = new EditSurvey(host, loop, changes, edit.consent, losses, carrying, refusal)::askNext;
+            Runnable surveying =
+                    new EditSurvey(host, loop, changes, edit.editWaivers, losses, carrying, refusal)::askNext;
             return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
@@ -216,7 +218,7 @@ final class SiteEditor {
             List<StoredPlan> plans,
             List<CellEntry> book,
             boolean unsettled) {
-        SiteFiles files = Packing.files(edit.site.getSource());
+        SiteFiles files = Compression.files(edit.site.getSource());
         Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.loadWithin(files, heapBytes);
         checkFitsCluster(site);
         CompiledSite compiled = PlanCompiler.compile(site, stored, version, plans, book, edit.site.getUnitsList());
@@ -225,7 +227,7 @@ final class SiteEditor {
                 site.buildings(),
                 site.residences(),
                 site.bags(),
-                unsettled ? Lineage.withEveryPlan(compiled, plans, version) : compiled,
+                unsettled ? CatalogEpochs.withEveryPlan(compiled, plans, version) : compiled,
                 SiteSummary.newBuilder()
                         .setDevices(site.devices().size())
                         .setRules(site.rules().size())
@@ -234,14 +236,14 @@ final class SiteEditor {
 
     private static Draft refitted(Edit edit, Directory directory, List<StoredPlan> plans, List<CellEntry> book) {
         long version = directory.getSiteVersion() + 1;
-        Refit refit = Refit.of(version, plans, book, edit.site.getUnitsList());
+        UnitReplacement unitReplacement = UnitReplacement.of(version, plans, book, edit.site.getUnitsList());
         return new Draft(
                 version,
                 new TreeSet<>(directory.getBuildingsList()),
                 Places.residences(directory),
                 null,
-                new CompiledSite(refit.changedPlans(), refit.book(), directory.getCellsList()),
-                SiteSummary.newBuilder().setDevices(refit.devices()).setRules(refit.rules()));
+                new CompiledSite(unitReplacement.changedPlans(), unitReplacement.book(), directory.getCellsList()),
+                SiteSummary.newBuilder().setDevices(unitReplacement.devices()).setRules(unitReplacement.rules()));
     }
 
     /** A restore brings its units, and a rollback the files of a version that is still kept. */
@@ -385,7 +387,7 @@ final class SiteEditor {
     private record Edit(
             long request,
             StoredSite site,
-            Consent consent,
+            EditWaivers editWaivers,
             boolean onlyChecks,
             Consumer<Result> answer,
             long id,

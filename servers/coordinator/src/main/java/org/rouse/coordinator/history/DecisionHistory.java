@@ -63,7 +63,7 @@ public final class DecisionHistory {
     private final ArrayDeque<DecisionRun> writing = new ArrayDeque<>();
 
     /** The newest of those, which have yet to be given to the disk. */
-    private final ArrayDeque<Packed> packing = new ArrayDeque<>();
+    private final ArrayDeque<CompressedBlock> packing = new ArrayDeque<>();
 
     /** Of the files that have been read, so that a search for recent decisions need not read the old ones again. */
     private Map<Long, HistoryBlock> outlines = new ConcurrentHashMap<>();
@@ -171,7 +171,8 @@ public final class DecisionHistory {
             return;
         }
         timer.cancel();
-        Packed packed = new Packed(new DecisionRun(List.copyOf(unwritten), cursor, 0), steadyUs.getAsLong());
+        CompressedBlock packed =
+                new CompressedBlock(new DecisionRun(List.copyOf(unwritten), cursor, 0), steadyUs.getAsLong());
         unwritten.clear();
         unwrittenBytes = 0;
         writing.add(packed.block);
@@ -189,7 +190,7 @@ public final class DecisionHistory {
         });
     }
 
-    private void append(Packed packed) {
+    private void append(CompressedBlock packed) {
         DecisionRun block = packed.block;
         // A file has no gap in it, so that whatever fills one sorts between two files.
         if (fileBytes >= FILE_BYTES || packed.first() != lastAppended + 1) {
@@ -289,8 +290,8 @@ public final class DecisionHistory {
     }
 
     /** Packs a block on another thread. */
-    void pack(Decisions block, Consumer<Packed> then) {
-        Packed packed = new Packed(DecisionRun.of(block), steadyUs.getAsLong());
+    void pack(Decisions block, Consumer<CompressedBlock> then) {
+        CompressedBlock packed = new CompressedBlock(DecisionRun.of(block), steadyUs.getAsLong());
         background.execute(() -> {
             packed.bytes();
             loop.execute(() -> then.accept(packed));

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
@@ -60,7 +60,7 @@ final class HistoryWalk {
         boolean tooOld = block.getLatestUs() < recall.getSinceUs();
         if (!tooOld && !isTooNew(recall, block.getEarliestUs())) {
             try {
-                byte[] plain = Packing.inflate(block.getDecisions());
+                byte[] plain = Compression.inflate(block.getDecisions());
                 if (new String(plain, ISO_8859_1).contains(mark)) {
                     through(Decisions.parseFrom(plain));
                     return;
@@ -140,6 +140,6 @@ final class HistoryWalk {
         if (atUs < recall.getSinceUs() || isTooNew(recall, atUs)) {
             return false;
         }
-        return Concerns.of(decision, recall.getName());
+        return NameFilter.of(decision, recall.getName());
     }
 }

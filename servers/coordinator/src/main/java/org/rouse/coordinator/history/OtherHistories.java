@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.peers.GuardedTransport;
-import org.rouse.coordinator.peers.Post;
+import org.rouse.coordinator.peers.PeerMailbox;
 import org.rouse.coordinator.proto.HistoryMessage;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
@@ -21,7 +21,7 @@ public final class OtherHistories {
     private final String building;
     private final Loop loop;
     private final String self;
-    private final Post<HistoryMessage> post;
+    private final PeerMailbox<HistoryMessage> post;
     private final Supplier<List<String>> members;
     private final Map<Long, Consumer<Stretch>> waiting = new HashMap<>();
     private long nextId;
@@ -35,7 +35,7 @@ public final class OtherHistories {
         this.loop = loop;
         this.members = members;
         self = transport.self();
-        post = new Post<>(transport, "history/" + building, HistoryMessage.parser());
+        post = new PeerMailbox<>(transport, "history/" + building, HistoryMessage.parser());
         // So that an answer to this node's last life is not taken for another.
         nextId = loop.wallUs();
     }

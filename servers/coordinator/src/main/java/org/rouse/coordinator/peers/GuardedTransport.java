@@ -41,7 +41,7 @@ public final class GuardedTransport implements Transport {
     private final Transport transport;
     private final Predicate<String> isCoordinator;
     private final AtomicLong drops = new AtomicLong();
-    private final Map<String, TokenBucket> rations = new ConcurrentHashMap<>();
+    private final Map<String, TokenBucket> batteryAdmission = new ConcurrentHashMap<>();
     private volatile boolean allStarved;
     private volatile ClusterSeal seal = new ClusterSeal(0);
     private volatile Predicate<String> isWelcomeStranger = node -> false;
@@ -133,7 +133,8 @@ public final class GuardedTransport implements Transport {
     }
 
     private boolean affords(String gateway, int bytes, long nowUs) {
-        return rations.computeIfAbsent(
+        return batteryAdmission
+                .computeIfAbsent(
                         gateway, first -> new TokenBucket(GATEWAY_BYTES_A_SECOND, GATEWAY_BYTES_A_SECOND, nowUs))
                 .spend(bytes, nowUs);
     }

@@ -36,10 +36,10 @@ public final class LeaderCaller {
 
     private final String group;
     private final Loop loop;
-    private final Post<Call> calls;
+    private final PeerMailbox<Call> calls;
     private final GuardedTransport transport;
     private final String self;
-    private final Callee own;
+    private final LeaderEndpoint own;
     private final Supplier<String> whyLeaderless;
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
     private volatile @Nullable String leader;
@@ -53,7 +53,7 @@ public final class LeaderCaller {
             String group,
             Loop loop,
             GuardedTransport transport,
-            Callee own,
+            LeaderEndpoint own,
             long firstId,
             Supplier<String> whyLeaderless) {
         this.self = transport.self();
@@ -63,8 +63,8 @@ public final class LeaderCaller {
         this.loop = loop;
         this.nextId = firstId;
         this.whyLeaderless = whyLeaderless;
-        calls = new Post<>(transport, Callee.CALLS + group, Call.parser());
-        new Post<>(transport, Callee.RETURNS + group, Return.parser()).listen(loop, this::returned);
+        calls = new PeerMailbox<>(transport, LeaderEndpoint.CALLS + group, Call.parser());
+        new PeerMailbox<>(transport, LeaderEndpoint.RETURNS + group, Return.parser()).listen(loop, this::returned);
     }
 
     /** The node that last said it leads. Any thread may ask. */

@@ -33,7 +33,7 @@ final class LoopWatch {
     private final Loop loop;
     private final Runnable starvedNow;
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
-    private volatile LeadingFitness.Processor state = LeadingFitness.Processor.PROMPT;
+    private volatile LeaderEligibility.Processor state = LeaderEligibility.Processor.PROMPT;
     private volatile long usualWaitUs;
     private volatile long meanWaitUs;
 
@@ -55,7 +55,7 @@ final class LoopWatch {
     }
 
     /** Any thread may ask. */
-    LeadingFitness.Processor state() {
+    LeaderEligibility.Processor state() {
         return state;
     }
 
@@ -113,20 +113,20 @@ final class LoopWatch {
         if (stalling && !wasStalling) {
             starvedNow.run();
         }
-        boolean wasStarved = state == LeadingFitness.Processor.STARVED;
+        boolean wasStarved = state == LeaderEligibility.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
             boolean starved = late(SAMPLES, STARVED_US) > SAMPLES / 2 || sample.atUs - notShortUs >= SHORT_FOR_US;
             usualWaitUs =
                     newestFirst.stream().mapToLong(Sample::waitedUs).sorted().toArray()[SAMPLES / 2];
-            state = starved ? LeadingFitness.Processor.STARVED : LeadingFitness.Processor.SHORT;
+            state = starved ? LeaderEligibility.Processor.STARVED : LeaderEligibility.Processor.SHORT;
             if (starved && !wasStarved) {
                 starvedNow.run();
             }
         } else {
             notShortUs = sample.atUs;
             state = late(LATEST_SAMPLES, LAGGING_US) >= LATEST_SAMPLES / 2
-                    ? LeadingFitness.Processor.LAGGING
-                    : LeadingFitness.Processor.PROMPT;
+                    ? LeaderEligibility.Processor.LAGGING
+                    : LeaderEligibility.Processor.PROMPT;
         }
     }
 

@@ -56,16 +56,16 @@ public final class NodeHeartbeats {
 
     private final Loop loop;
     private final Node node;
-    private final Post<Gossip> post;
+    private final PeerMailbox<Gossip> post;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     /** From nodes of another cluster or too old a release, and from those that the directory lacks. They count as down. */
     private final Map<String, Heard> outsiders = new ConcurrentHashMap<>();
 
     private final String self;
     private final GuardedTransport transport;
-    private final LeadingFitness fitness;
+    private final LeaderEligibility fitness;
     private final HeartbeatHub hub;
-    private final Hearsay hearsay = new Hearsay();
+    private final RelayedHeartbeats relayedHeartbeats = new RelayedHeartbeats();
     private final DirectoryDifferences differences = new DirectoryDifferences();
     private final Map<String, Long> visitsEndUs = new TreeMap<>();
     private @Nullable Directory followed;
@@ -130,11 +130,11 @@ public final class NodeHeartbeats {
     public NodeHeartbeats(Loop loop, List<Loop> loops, LongSupplier machineUs, GuardedTransport transport, Node node) {
         this.transport = transport;
         this.loop = loop;
-        fitness = new LeadingFitness(transport, loops, machineUs, this::announce);
+        fitness = new LeaderEligibility(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
         hub = new HeartbeatHub(self, loop.wallUs() ^ ((long) self.hashCode() << Integer.SIZE));
-        post = new Post<>(transport, GuardedTransport.GOSSIP, Gossip.parser());
+        post = new PeerMailbox<>(transport, GuardedTransport.GOSSIP, Gossip.parser());
         transport.welcome(this::isWelcome);
     }
 
@@ -169,7 +169,7 @@ public final class NodeHeartbeats {
     /** The node's last heartbeat, or null if it is down. Any thread may ask. */
     public @Nullable Heartbeat heartbeat(String peer) {
         Heartbeat own = fresh(peer, heard.get(peer));
-        return own != null ? own : hearsay.of(peer, loop.nowUs());
+        return own != null ? own : relayedHeartbeats.of(peer, loop.nowUs());
     }
 
     /** Keeps in touch with these nodes for a while, if they are no partners. Any thread may call it. */
@@ -365,9 +365,12 @@ public final class NodeHeartbeats {
                 post.send(missed.get(Math.floorMod(missedTurn++, missed.size())), beat);
             }
         } else if (leader != null) {
-            post.send(leader, beat.toBuilder().setNewsAfter(hearsay.cursor()).build());
+            post.send(
+                    leader,
+                    beat.toBuilder().setNewsAfter(relayedHeartbeats.cursor()).build());
         }
-        if (hearsay.ageUs(loop.nowUs()) > LISTEN_US || beat.getHeartbeat().getLeaderlessCount() > 0) {
+        if (relayedHeartbeats.ageUs(loop.nowUs()) > LISTEN_US
+                || beat.getHeartbeat().getLeaderlessCount() > 0) {
             beginVisits(directory.getCatalog().getHoldersList());
         }
         visitsEndUs.values().removeIf(endUs -> endUs <= loop.nowUs());
@@ -394,15 +397,15 @@ public final class NodeHeartbeats {
     }
 
     private void heardNews(String from, HubNews news) {
-        hearsay.take(news, loop.nowUs());
-        Heartbeat hubs = hearsay.of(from, loop.nowUs());
+        relayedHeartbeats.take(news, loop.nowUs());
+        Heartbeat hubs = relayedHeartbeats.of(from, loop.nowUs());
         if (hubs != null && hubs.getDirectoryVersion() > 0 && !partners.contains(from)) {
             heardBeat(from, hubs);
         }
         // All of them, or a deposed leader whose heartbeat changes would pass for newer than a successor whose does
         // not.
         if (news.getItemsCount() > 0) {
-            hearsay.forEach(
+            relayedHeartbeats.forEach(
                     loop.nowUs(), (peer, beat) -> beat.getLeadsList().forEach(lead -> node.heardLead(peer, lead)));
         }
     }

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.messages.Units;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
@@ -42,7 +42,7 @@ final class AddressBook {
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
-    private final Map<Set<Wiring.ControllerObject>, DeviceSpec> leftOutputs = new HashMap<>();
+    private final Map<Set<WiredSpecs.ControllerObject>, DeviceSpec> leftOutputs = new HashMap<>();
     private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
     private final Set<Long> departed = new HashSet<>();
@@ -172,14 +172,14 @@ final class AddressBook {
         DeviceSpec same = knownHardware.get(Units.hardwareId(device));
         return same != null || !device.hasBacnet() || known.containsKey(device.getName())
                 ? same
-                : leftOutputs.get(Wiring.commandedObjects(device.getBacnet()));
+                : leftOutputs.get(WiredSpecs.commandedObjects(device.getBacnet()));
     }
 
     /** BACnet equipment is known by its outputs, so a new name for those of a device that leaves the site is a rename. */
     void offerOutputsOfLeavers(Site site) {
         known.values().stream()
                 .filter(spec -> spec.hasBacnet() && site.device(spec.getName()) == null)
-                .forEach(spec -> leftOutputs.put(Wiring.commandedObjects(spec.getBacnet()), spec));
+                .forEach(spec -> leftOutputs.put(WiredSpecs.commandedObjects(spec.getBacnet()), spec));
         leftOutputs.remove(Set.of());
         if (!leftOutputs.isEmpty()) {
             Set<Long> claimed = site.devices().stream().map(this::idOf).collect(Collectors.toSet());

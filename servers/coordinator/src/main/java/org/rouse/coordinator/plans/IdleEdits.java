@@ -27,7 +27,7 @@ public final class IdleEdits {
                 }
             }
             for (DeviceSpec before : change.before().getDevicesList()) {
-                DeviceSpec after = change.succession().heirOf(before.getName());
+                DeviceSpec after = change.deviceSuccessors().heirOf(before.getName());
                 if (after != null && !after.getPointsList().equals(before.getPointsList())) {
                     compare(before, after, edits);
                 }

@@ -18,13 +18,13 @@ public final class LostAddresses {
         SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
         book.forEach(cell -> cells.put(cell.getCell(), cell.toBuilder()));
         for (StoredPlan stored : logged) {
-            for (DeviceSpec device : Packing.plan(stored).getDevicesList()) {
+            for (DeviceSpec device : Compression.plan(stored).getDevicesList()) {
                 cells.computeIfPresent(
                         device.getCell(), (name, cell) -> cell.putLeft(Units.hardwareId(device), device.getAddress()));
             }
         }
         for (StoredPlan stored : running) {
-            BuildingPlan plan = Packing.plan(stored);
+            BuildingPlan plan = Compression.plan(stored);
             plan.getCellsList()
                     .forEach(cell -> cells.putIfAbsent(
                             cell.getGateway(),

@@ -60,7 +60,7 @@ public final class PlanCompiler {
             List<Unit> units) {
         this.wasInForce = wasInForce;
         this.site = site;
-        earlierPlans.forEach(stored -> earlier.put(stored.getBuilding(), Packing.plan(stored)));
+        earlierPlans.forEach(stored -> earlier.put(stored.getBuilding(), Compression.plan(stored)));
         book = new AddressBook(earlierBook, earlier.values(), units);
     }
 
@@ -125,7 +125,7 @@ public final class PlanCompiler {
     }
 
     private void addDevices() {
-        Company company = new Company(site);
+        DeviceAffinity deviceAffinity = new DeviceAffinity(site);
         Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
@@ -137,8 +137,8 @@ public final class PlanCompiler {
                     .setWakePeriodMs(Math.toIntExact(device.wakePeriod().toMillis()))
                     .setOnDemand(device.onDemand())
                     .setAllowanceUa(device.allowanceUa())
-                    .addAllGroups(company.wakeGroups(device))
-                    .setWidestRule(company.widestRule(device))
+                    .addAllGroups(deviceAffinity.wakeGroups(device))
+                    .setWidestRule(deviceAffinity.widestRule(device))
                     .putAllLabels(device.labels())
                     .setSettings(settings(device))
                     .addAllClaims(claims.on(device.name()))
@@ -295,7 +295,7 @@ public final class PlanCompiler {
             BuildingPlan before = earlier.get(building);
             if (before == null
                     || !before.equals(plan.setVersion(before.getVersion()).build())) {
-                changed.add(Packing.pack(plan.setVersion(version).build()));
+                changed.add(Compression.pack(plan.setVersion(version).build()));
             }
         });
         return changed;

@@ -46,7 +46,7 @@ public final class RuleMoves {
         changes.forEach(change -> unpacked.put(change.after().getBuilding(), change.before()));
         earlierPlans.forEach(stored -> plans.put(
                 stored.getBuilding(),
-                unpacked.computeIfAbsent(stored.getBuilding(), unchanged -> Packing.plan(stored))));
+                unpacked.computeIfAbsent(stored.getBuilding(), unchanged -> Compression.plan(stored))));
         List<BuildingPlan> before = List.copyOf(plans.values());
         buildingsBefore.addAll(plans.keySet());
         // A unit can only have moved within or between the buildings whose devices differ.

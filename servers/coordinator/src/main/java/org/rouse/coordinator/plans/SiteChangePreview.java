@@ -9,17 +9,17 @@ import java.util.Set;
 import java.util.function.Function;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
-import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.site.Site;
 
 /** What the catalog would make of a change from one site to another, worked out without a cluster. */
 public final class SiteChangePreview {
     private final List<PlanChange> changes;
-    private final Strandings strandings;
+    private final StrandedWork strandedWork;
     private final RuleMoves moves;
     private final Map<String, String> renames = new HashMap<>();
     private final Set<String> names = new HashSet<>();
@@ -33,13 +33,13 @@ public final class SiteChangePreview {
         List<StoredPlan> changed = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of())
                 .changedPlans();
         changes = PlanChange.between(first.changedPlans(), changed);
-        strandings = new Strandings(changes);
+        strandedWork = new StrandedWork(changes);
         moves = new RuleMoves(first.changedPlans(), changes);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
         List<PlanChange> refits =
                 changes.stream().filter(change -> !change.keepsEveryDevice()).toList();
         devices(refits, PlanChange::before).forEach(device -> earlier.put(Units.hardwareId(device), device));
-        changes.forEach(change -> renames.putAll(change.succession().renames()));
+        changes.forEach(change -> renames.putAll(change.deviceSuccessors().renames()));
         earlier.values().forEach(device -> names.add(device.getName()));
         Map<String, DeviceSpec> byNewName = new HashMap<>();
         earlier.values().stream()
@@ -57,8 +57,8 @@ public final class SiteChangePreview {
         return changes;
     }
 
-    public Strandings strandings() {
-        return strandings;
+    public StrandedWork strandedWork() {
+        return strandedWork;
     }
 
     /** The new names of the devices that keep their state, by the old. */
@@ -96,11 +96,11 @@ public final class SiteChangePreview {
         if (!was.getName().equals(device.getName())) {
             renamed.add(was.getName() + " to " + device.getName() + ", which " + fate(was, device));
         }
-        if (Wiring.isWired(device)) {
+        if (WiredSpecs.isWired(device)) {
             // Its gateway takes up new points and settings by itself.
             return;
         }
-        if (Fittings.pointsDigest(was) != Fittings.pointsDigest(device)) {
+        if (ConfigurationCheck.pointsDigest(was) != ConfigurationCheck.pointsDigest(device)) {
             otherPoints.add(device.getName());
         } else if (was.getSettings() != device.getSettings()) {
             otherSettings.add(device.getName());

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.rouse.coordinator.Consent;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.proto.StoredPlan;
-import org.rouse.shard.editing.Discard;
+import org.rouse.shard.editing.DiscardedData;
 import org.rouse.shard.editing.KeptBags;
 import org.rouse.tuples.Tuple;
 
@@ -17,17 +17,18 @@ public final class TupleLosses {
     /** The most that one read of a bag gives. */
     public static final int MOST_READ = 10_000;
 
-    private final Map<String, Discard> discards = new TreeMap<>();
+    private final Map<String, DiscardedData> discards = new TreeMap<>();
     private final Map<String, StoredPlan.Droppable.Builder> agreed = new HashMap<>();
     private final boolean shardsKeep;
 
-    public TupleLosses(List<PlanChange> changes, Consent consent, int clusterVersion) {
+    public TupleLosses(List<PlanChange> changes, EditWaivers editWaivers, int clusterVersion) {
         shardsKeep = clusterVersion >= KeptBags.VERSION;
         for (PlanChange change : changes) {
             StoredPlan.Droppable.Builder droppable = StoredPlan.Droppable.newBuilder();
             agreed.put(change.after().getBuilding(), droppable);
-            for (Discard discard : Discard.allOf(change.before(), change.after(), change.succession())) {
-                if (consent.mayDropTuplesOf(discard.bag())) {
+            for (DiscardedData discard :
+                    DiscardedData.allOf(change.before(), change.after(), change.deviceSuccessors())) {
+                if (editWaivers.mayDropTuplesOf(discard.bag())) {
                     droppable.addBags(discard.bag());
                 } else {
                     discards.put(discard.bag(), discard);
@@ -52,13 +53,13 @@ public final class TupleLosses {
 
     /** How many of the bag's tuples to read: enough to find one that the site's files lack. */
     public int limit(String bag) {
-        Discard discard = Objects.requireNonNull(discards.get(bag));
+        DiscardedData discard = Objects.requireNonNull(discards.get(bag));
         return discard.isWhole() ? Math.min(discard.declared().size() + 1, MOST_READ) : MOST_READ;
     }
 
     /** A sentence if the bag would lose any, given its first tuples and how many it has. */
     public List<String> among(String bag, List<Tuple> tuples, long size) {
-        Discard discard = Objects.requireNonNull(discards.get(bag));
+        DiscardedData discard = Objects.requireNonNull(discards.get(bag));
         List<Tuple> lost = discard.lostOf(tuples);
         long unread = discard.isWhole() ? size - tuples.size() : 0;
         return lost.isEmpty() && unread == 0

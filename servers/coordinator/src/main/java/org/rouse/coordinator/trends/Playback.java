@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.rouse.shard.recording.Sight;
+import org.rouse.shard.recording.DeviceVisibility;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.tuples.Value;
 
@@ -62,7 +62,7 @@ final class Playback {
             if (next == sights.size() || sights.get(next).tick() > sight.tick()) {
                 reach(sight.tick());
                 isSeen = sight.tick() >= unseenUntil
-                        && Sight.valueOf(sight.text()).shows(role);
+                        && DeviceVisibility.valueOf(sight.text()).shows(role);
                 // The value from before a gap must not be shown beside the one that ends it.
                 if (!hasANewValue || sight.tick() < tick) {
                     show(sight.tick(), true, false);

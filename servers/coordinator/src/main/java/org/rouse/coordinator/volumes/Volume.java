@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.BlockOutline;
 import org.rouse.coordinator.proto.VolumeIndex;
 import org.rouse.coordinator.proto.VolumeOutline;
@@ -122,7 +122,7 @@ public final class Volume {
     public <T> T read(BlockOutline block, Decoder<T> decoder) {
         try {
             byte[] deflated = body(outline.getIndexBytes() + block.getOffset(), block.getBytes());
-            return decoder.decode(Packing.inflate(UnsafeByteOperations.unsafeWrap(deflated)));
+            return decoder.decode(Compression.inflate(UnsafeByteOperations.unsafeWrap(deflated)));
         } catch (IOException failure) {
             throw new DamagedException(file, failure);
         }

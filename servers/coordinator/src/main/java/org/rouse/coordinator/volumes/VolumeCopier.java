@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.Post;
+import org.rouse.coordinator.peers.PeerMailbox;
 import org.rouse.coordinator.proto.VolumeMessage;
 import org.rouse.platform.Loop;
 
@@ -29,11 +29,11 @@ final class VolumeCopier {
     private static final int PIECE_BYTES = 256 << 10;
 
     private final VolumeStore<?> store;
-    private final VolumeShelf shelf;
+    private final VolumeFiles shelf;
     private final Loop loop;
     private final VolumeHost host;
     private final Supplier<List<String>> members;
-    private final Post<VolumeMessage> post;
+    private final PeerMailbox<VolumeMessage> post;
     private final Map<Long, Consumer<VolumeMessage>> asked = new HashMap<>();
     private long nextId;
     private @Nullable Search search;
@@ -41,7 +41,7 @@ final class VolumeCopier {
     VolumeCopier(
             String mailbox,
             VolumeStore<?> store,
-            VolumeShelf shelf,
+            VolumeFiles shelf,
             Loop loop,
             VolumeHost host,
             Supplier<List<String>> members) {
@@ -52,7 +52,7 @@ final class VolumeCopier {
         this.members = members;
         // So that an answer to this node's last life is not taken for another.
         nextId = loop.wallUs();
-        post = new Post<>(host.transport, mailbox, VolumeMessage.parser());
+        post = new PeerMailbox<>(host.transport, mailbox, VolumeMessage.parser());
         post.listen(loop, this::receive);
     }
 

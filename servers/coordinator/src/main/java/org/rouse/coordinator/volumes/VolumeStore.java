@@ -31,7 +31,7 @@ public final class VolumeStore<T> {
     private final Loop loop;
     private final VolumeHost host;
     private final Supplier<List<String>> members;
-    private final VolumeShelf shelf;
+    private final VolumeFiles shelf;
     private final VolumeCopier copier;
     /** The batches that the disk has yet to confirm. */
     private final ArrayDeque<Batch<T>> writing = new ArrayDeque<>();
@@ -67,7 +67,7 @@ public final class VolumeStore<T> {
         this.loop = loop;
         this.host = host;
         this.members = members;
-        shelf = new VolumeShelf(group, format, loop, host, () -> {
+        shelf = new VolumeFiles(group, format, loop, host, () -> {
             hasLostAVolume = true;
             seekTheRest();
         });

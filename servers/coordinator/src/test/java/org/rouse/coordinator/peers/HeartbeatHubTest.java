@@ -15,12 +15,12 @@ import org.rouse.coordinator.proto.Lead;
 
 class HeartbeatHubTest {
     private final HeartbeatHub hub = new HeartbeatHub("hub", 1);
-    private final Hearsay hearsay = new Hearsay();
+    private final RelayedHeartbeats relayedHeartbeats = new RelayedHeartbeats();
 
     @Test
     void aNodeThatGetsSomeAnswersLateOrNeverStillKnowsEachLead() {
         Random random = new Random(1);
-        HubCursor askedWith = hearsay.cursor();
+        HubCursor askedWith = relayedHeartbeats.cursor();
         for (int beat = 0; beat < 2_000; beat++) {
             Map<String, Heartbeat> up = new HashMap<>();
             Stream.of("a", "b")
@@ -28,21 +28,21 @@ class HeartbeatHubTest {
                     .forEach(node -> up.put(node, leading(4, group -> random.nextInt(3))));
             hub.follow(up);
             if (random.nextBoolean()) {
-                hearsay.take(hub.after(askedWith), 0);
-                assertThat(hearsay.of("a", 0)).isEqualTo(up.get("a"));
-                assertThat(hearsay.of("b", 0)).isEqualTo(up.get("b"));
+                relayedHeartbeats.take(hub.after(askedWith), 0);
+                assertThat(relayedHeartbeats.of("a", 0)).isEqualTo(up.get("a"));
+                assertThat(relayedHeartbeats.of("b", 0)).isEqualTo(up.get("b"));
             }
-            askedWith = random.nextBoolean() ? hearsay.cursor() : askedWith;
+            askedWith = random.nextBoolean() ? relayedHeartbeats.cursor() : askedWith;
         }
     }
 
     @Test
     void oneChangedLeadOfThreeHundredIsToldAlone() {
         hub.follow(Map.of("a", leading(300, group -> 1)));
-        hearsay.take(hub.after(hearsay.cursor()), 0);
+        relayedHeartbeats.take(hub.after(relayedHeartbeats.cursor()), 0);
         hub.follow(Map.of("a", leading(300, group -> group == 7 ? 2 : 1)));
 
-        assertThat(hub.after(hearsay.cursor()).getSerializedSize()).isLessThan(50);
+        assertThat(hub.after(relayedHeartbeats.cursor()).getSerializedSize()).isLessThan(50);
     }
 
     private static Heartbeat leading(int groups, IntUnaryOperator terms) {

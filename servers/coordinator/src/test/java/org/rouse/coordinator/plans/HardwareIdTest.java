@@ -127,10 +127,10 @@ class HardwareIdTest {
         }
         Unit next =
                 Unit.newBuilder().setDevice("a/fan").setReplacements(unit - 1).build();
-        Refit refit = Refit.of(++version, plans, book, List.of(next));
-        plans = refit.changedPlans();
-        book = refit.book();
-        return Packing.plan(plans.get(0)).getDevices(0);
+        UnitReplacement unitReplacement = UnitReplacement.of(++version, plans, book, List.of(next));
+        plans = unitReplacement.changedPlans();
+        book = unitReplacement.book();
+        return Compression.plan(plans.get(0)).getDevices(0);
     }
 
     private DeviceSpec fan(String fanId, String lampId) {
@@ -148,6 +148,6 @@ class HardwareIdTest {
         CompiledSite compiled = PlanCompiler.compile(site, !versions.add(rows), ++version, plans, book, List.of());
         plans = compiled.changedPlans();
         book = compiled.book();
-        return Packing.plan(plans.get(0)).getDevices(0);
+        return Compression.plan(plans.get(0)).getDevices(0);
     }
 }

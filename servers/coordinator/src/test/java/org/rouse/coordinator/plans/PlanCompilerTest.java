@@ -52,12 +52,14 @@ class PlanCompilerTest {
                         .build(),
                 Unit.newBuilder().setDevice("gone/x").setReplacements(1).build());
 
-        Refit refit = Refit.of(2, earlier, book, units);
+        UnitReplacement unitReplacement = UnitReplacement.of(2, earlier, book, units);
 
         CompiledSite whole = PlanCompiler.compile(site("", "a/x", "a/y", "b/x", "c/x"), 2, earlier, book, units);
-        assertThat(refit).isEqualTo(new Refit(whole.changedPlans(), whole.book(), 4, 0));
-        assertThat(refit.changedPlans()).extracting(StoredPlan::getBuilding).containsExactly("a", "c");
-        assertThat(Packing.plan(refit.changedPlans().get(0)).getDevicesList())
+        assertThat(unitReplacement).isEqualTo(new UnitReplacement(whole.changedPlans(), whole.book(), 4, 0));
+        assertThat(unitReplacement.changedPlans())
+                .extracting(StoredPlan::getBuilding)
+                .containsExactly("a", "c");
+        assertThat(Compression.plan(unitReplacement.changedPlans().get(0)).getDevicesList())
                 .extracting(DeviceSpec::getAddress)
                 .containsExactly(1, 5);
     }
@@ -155,7 +157,7 @@ class PlanCompilerTest {
     }
 
     private BuildingPlan plan(String building) {
-        return Packing.plan(Objects.requireNonNull(plans.get(building)));
+        return Compression.plan(Objects.requireNonNull(plans.get(building)));
     }
 
     private static String rows(String[] devices, String rest) {

@@ -27,7 +27,7 @@ public final class NodeLog {
     private static final String LEFT = "\0left ";
 
     private final Disk disk;
-    private final Halt halt;
+    private final FatalErrorHandler halt;
     private final long segmentBytes;
     private final SnapshotFiles files;
     private final LogContents contents = new LogContents();
@@ -36,7 +36,7 @@ public final class NodeLog {
     private boolean segmentOpen;
 
     /** Reads the disk, and halts the node if it is damaged. */
-    public NodeLog(Disk disk, Halt halt, long segmentBytes) {
+    public NodeLog(Disk disk, FatalErrorHandler halt, long segmentBytes) {
         this.disk = disk;
         this.halt = halt;
         this.segmentBytes = segmentBytes;

@@ -24,10 +24,10 @@ final class SnapshotFiles {
     private static final long CHECKED_AT_START_BYTES = 64 << 20;
 
     private final Disk disk;
-    private final Halt halt;
+    private final FatalErrorHandler halt;
     private final AtomicLong lastNumber = new AtomicLong();
 
-    SnapshotFiles(Disk disk, Halt halt) {
+    SnapshotFiles(Disk disk, FatalErrorHandler halt) {
         this.disk = disk;
         this.halt = halt;
     }

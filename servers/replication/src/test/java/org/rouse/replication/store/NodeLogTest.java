@@ -77,7 +77,7 @@ class NodeLogTest {
         Files.write(folder.resolve(Format.SEGMENT.file(1)), new byte[0]);
         Files.createDirectories(folder.resolve("copy/in the way"));
         try (FileDisk blocked = new FileDisk(folder)) {
-            assertThat(new NodeLog(blocked, new Halt(fatals::add), 1 << 20).groups())
+            assertThat(new NodeLog(blocked, new FatalErrorHandler(fatals::add), 1 << 20).groups())
                     .isEmpty();
         }
         assertThat(fatals)
@@ -105,6 +105,6 @@ class NodeLogTest {
 
     private NodeLog open() {
         clock.advance(100_000);
-        return new NodeLog(disk, new Halt(fatals::add), 1 << 20);
+        return new NodeLog(disk, new FatalErrorHandler(fatals::add), 1 << 20);
     }
 }

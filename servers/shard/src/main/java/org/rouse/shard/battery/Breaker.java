@@ -2,7 +2,7 @@ package org.rouse.shard.battery;
 
 import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.Finding;
-import org.rouse.tuples.BatteryRation;
+import org.rouse.tuples.BatteryBudget;
 
 /**
  * The circuit breaker between one rule and one device. Amounts are in days of the device's allowance.
@@ -26,7 +26,7 @@ final class Breaker {
     /** Nor need those that follow a recovery, up to this. */
     static final double RESERVE_FOR_NEWS = 0.14;
 
-    static final double US_TO_DRAIN_A_DAY = 3_600e6 / BatteryRation.WASTE_AN_HOUR;
+    static final double US_TO_DRAIN_A_DAY = 3_600e6 / BatteryBudget.WASTE_AN_HOUR;
 
     private static final int OPENS_AFTER = 3;
 
@@ -91,7 +91,7 @@ final class Breaker {
 
     /** Comes before the price is added to the waste. Overlapping firings that fail together count as one round. */
     void failed(long nowUs, double price, long timeUs, double waste) {
-        if (nowUs - countedUs >= Ration.TOGETHER_US) {
+        if (nowUs - countedUs >= DeviceBudget.TOGETHER_US) {
             double owed = arrears + lastPrice - (nowUs - failedUs) / US_TO_DRAIN_A_DAY;
             arrears = failures >= OPENS_AFTER && waste > RESERVE ? Math.max(0, Math.min(owed, lastPrice)) : 0;
             lastPrice = 0;

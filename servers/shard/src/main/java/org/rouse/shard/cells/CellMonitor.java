@@ -3,7 +3,7 @@ package org.rouse.shard.cells;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.FromGateway;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.Fact;
 
@@ -20,7 +20,7 @@ final class CellMonitor {
 
     private static final int CROWDED_PERCENT = 75;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final String cell;
     private final long missedAfterUs;
     private String gateway = "";
@@ -35,17 +35,17 @@ final class CellMonitor {
     private int channelPercent;
     private int strain;
 
-    CellMonitor(Tenure tenure, String cell, long missedAfterUs) {
-        this.tenure = tenure;
+    CellMonitor(LeaderContext context, String cell, long missedAfterUs) {
+        this.context = context;
         this.cell = cell;
         this.missedAfterUs = missedAfterUs;
-        heardUs = tenure.steadyUs();
+        heardUs = context.steadyUs();
         changedUs = heardUs;
     }
 
     void heard(String server, FromGateway message, CellRest rest) {
         stalledUs = stalledUs(rest);
-        heardUs = tenure.steadyUs();
+        heardUs = context.steadyUs();
         gateway = server;
         channelPercent = Math.min(100, message.getChannelPercent());
         strain = Math.max(0, Math.min(Figures.MOST_STRAIN, message.getStrain()));
@@ -58,9 +58,9 @@ final class CellMonitor {
             return;
         }
         if (leftUs <= 0) {
-            record(Math.max(1, tenure.wallUs(heardUs)));
+            record(Math.max(1, context.wallUs(heardUs)));
         } else {
-            tenure.ticker().within(leftUs);
+            context.ticker().within(leftUs);
         }
     }
 
@@ -73,7 +73,7 @@ final class CellMonitor {
 
     /** When its gateway's heartbeats were last overdue. */
     long stalledUs(CellRest rest) {
-        return rest.silentUs(heardUs, tenure.steadyUs()) >= STALLED_AFTER_US ? tenure.steadyUs() : stalledUs;
+        return rest.silentUs(heardUs, context.steadyUs()) >= STALLED_AFTER_US ? context.steadyUs() : stalledUs;
     }
 
     boolean isCrowded() {
@@ -94,12 +94,12 @@ final class CellMonitor {
     }
 
     private boolean isOut() {
-        return tenure.state().notes().outage(cell) != null;
+        return context.state().notes().outage(cell) != null;
     }
 
     private void record(long sinceWallUs) {
-        changedUs = tenure.steadyUs();
-        tenure.log()
+        changedUs = context.steadyUs();
+        context.log()
                 .recordLazily(Fact.newBuilder()
                         .setCellOutage(CellOutage.newBuilder().setCell(cell).setSinceWallUs(sinceWallUs)));
     }

@@ -2,7 +2,7 @@ package org.rouse.shard.cells;
 
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.ShardItem;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 
 /**
  * How rarely the gateway that serves a cell may send its heartbeats, and so from when its silence counts.
@@ -25,16 +25,16 @@ final class CellRest {
     /** While the leader is short of processor time. */
     private static final int SLOW_BEAT_MS = 1_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private long workedUs;
     private long wokeUs = Long.MIN_VALUE;
     private long allowedUs;
     private long slowUntilUs = Long.MIN_VALUE;
     private boolean resting;
 
-    CellRest(Tenure tenure) {
-        this.tenure = tenure;
-        workedUs = tenure.steadyUs() - BRISK_FOR_US;
+    CellRest(LeaderContext context) {
+        this.context = context;
+        workedUs = context.steadyUs() - BRISK_FOR_US;
     }
 
     boolean isResting() {
@@ -44,24 +44,24 @@ final class CellRest {
     /** A reading that sets nothing off is no work. */
     void note(GatewayItem item) {
         if (item.hasOffer() || item.hasVote() || item.hasJoin()) {
-            workedUs = tenure.steadyUs();
+            workedUs = context.steadyUs();
         }
     }
 
     void note(ShardItem item) {
         if (!item.getProbe().getRoutine() && !item.hasLogged()) {
-            workedUs = tenure.steadyUs();
+            workedUs = context.steadyUs();
         }
     }
 
     /** A short stall shows only between brisk heartbeats. */
     void noteProbe() {
-        workedUs = tenure.steadyUs();
+        workedUs = context.steadyUs();
     }
 
     /** What a batch that is sent now allows. Zero means no rest. */
     int allowMs(boolean isCalm, boolean hasBackup) {
-        if (!isCalm || tenure.steadyUs() - workedUs < BRISK_FOR_US) {
+        if (!isCalm || context.steadyUs() - workedUs < BRISK_FOR_US) {
             end();
             return 0;
         }
@@ -79,7 +79,7 @@ final class CellRest {
 
     /** A batch that is sent now asks for the usual heartbeats. */
     void usualBeat() {
-        slowUntilUs = Math.min(slowUntilUs, tenure.steadyUs());
+        slowUntilUs = Math.min(slowUntilUs, context.steadyUs());
     }
 
     /** How long after the leader's last batch a heartbeat deserves another. */
@@ -88,7 +88,7 @@ final class CellRest {
     }
 
     void end() {
-        wokeUs = resting ? tenure.steadyUs() : wokeUs;
+        wokeUs = resting ? context.steadyUs() : wokeUs;
         resting = false;
     }
 
@@ -101,6 +101,6 @@ final class CellRest {
 
     /** By the messages that the leader has had time to read. */
     long silentUs(long heardUs) {
-        return silentUs(heardUs, tenure.lateness().readUpToUs());
+        return silentUs(heardUs, context.leaderLag().readUpToUs());
     }
 }

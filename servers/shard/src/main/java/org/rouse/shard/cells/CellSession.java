@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -22,7 +22,7 @@ import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 
 /**
  * The session with whichever gateway serves one cell. It opens with a roster, and opens again after a lost batch or a
@@ -49,13 +49,13 @@ final class CellSession {
     /** A gateway of release 0.3.0 knows no credits. This lets about a third of a busy cell's reports through. */
     private static final int OLD_GATEWAYS_GAP_MS = 400;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Transport transport;
     private final RandomGenerator random;
-    private final Serving serving;
+    private final GatewayChooser serving;
     final CellRest rest;
     private final Intake intake;
-    private final Map<String, GatewayRation> rations = new HashMap<>();
+    private final Map<String, GatewayQuota> batteryAdmission = new HashMap<>();
     final CellMonitor monitor;
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
@@ -130,15 +130,15 @@ final class CellSession {
         }
     }
 
-    CellSession(Tenure tenure, Transport transport, RandomGenerator random, Intake intake, CellSpec spec) {
+    CellSession(LeaderContext context, Transport transport, RandomGenerator random, Intake intake, CellSpec spec) {
         this.intake = intake;
         this.random = random;
-        this.tenure = tenure;
+        this.context = context;
         this.transport = transport;
         this.spec = spec;
-        rest = new CellRest(tenure);
-        this.serving = new Serving(tenure, transport, rest);
-        monitor = new CellMonitor(tenure, spec.getGateway(), UNSERVED_AFTER_US);
+        rest = new CellRest(context);
+        this.serving = new GatewayChooser(context, transport, rest);
+        monitor = new CellMonitor(context, spec.getGateway(), UNSERVED_AFTER_US);
     }
 
     void install(CellSpec newSpec, List<DeviceSpec> members, ReportLanes allLanes) {
@@ -151,7 +151,7 @@ final class CellSession {
             members.forEach(device -> devices.put(device.getAddress(), device));
             paths.keySet().retainAll(devices.keySet());
             versions.keepOnly(spec, devices.keySet());
-            wired = members.stream().filter(Wiring::isWired).toList();
+            wired = members.stream().filter(WiredSpecs::isWired).toList();
             reopen();
         }
     }
@@ -167,9 +167,9 @@ final class CellSession {
     }
 
     /** Null between sessions. */
-    Witnesses.@Nullable Server server() {
+    DevicesAhead.@Nullable Server server() {
         Session session = main.session;
-        return session == null ? null : new Witnesses.Server(session.gateway, session.boot);
+        return session == null ? null : new DevicesAhead.Server(session.gateway, session.boot);
     }
 
     /** Those that hold the cell's secret. */
@@ -220,7 +220,9 @@ final class CellSession {
 
     void tick() {
         Session holder = main.session;
-        if (holder == null || rest.silentUs(heardUs) >= Serving.MISSED_AFTER_US || transport.isGone(holder.gateway)) {
+        if (holder == null
+                || rest.silentUs(heardUs) >= GatewayChooser.MISSED_AFTER_US
+                || transport.isGone(holder.gateway)) {
             rest.end();
         }
         monitor.tick(rest);
@@ -239,7 +241,7 @@ final class CellSession {
         if (!rest.isResting() || holder == null) {
             return Long.MAX_VALUE;
         }
-        long leftUs = Math.max(0, Serving.MISSED_AFTER_US - rest.silentUs(heardUs, tenure.steadyUs()));
+        long leftUs = Math.max(0, GatewayChooser.MISSED_AFTER_US - rest.silentUs(heardUs, context.steadyUs()));
         if (spec.getBackup().isEmpty()) {
             return leftUs;
         }
@@ -248,7 +250,7 @@ final class CellSession {
 
     private void watchClosely() {
         if (!rest.isResting() && isServed()) {
-            tenure.ticker().within(0);
+            context.ticker().within(0);
         }
     }
 
@@ -265,14 +267,14 @@ final class CellSession {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        GatewayRation ration = rations.computeIfAbsent(gateway, any -> new GatewayRation(tenure.steadyUs()));
-        if (!ration.allowsBatch(message.getItemsCount(), tenure.steadyUs())
-                || !versions.admits(gateway, message, tenure.loop().wallUs())) {
+        GatewayQuota ration = batteryAdmission.computeIfAbsent(gateway, any -> new GatewayQuota(context.steadyUs()));
+        if (!ration.allowsBatch(message.getItemsCount(), context.steadyUs())
+                || !versions.admits(gateway, message, context.loop().wallUs())) {
             return;
         }
         boolean isOwner = gateway.equals(spec.getGateway());
         if (isOwner) {
-            ownerHeardUs = tenure.steadyUs();
+            ownerHeardUs = context.steadyUs();
             ownerLostRadio = message.getRadioLost();
         }
         if (serving.hear(spec, gateway, message)) {
@@ -282,7 +284,7 @@ final class CellSession {
             wireIsApart |= !isOwner && ownerLostRadio && canKeepWireApart();
             standbyRests &= isOwner;
             monitor.heard(gateway, message, rest);
-            heardUs = tenure.steadyUs();
+            heardUs = context.steadyUs();
             radioLost = message.getRadioLost();
             receive(main, gateway, message, cameUs, ration, listener);
             watchClosely();
@@ -316,20 +318,15 @@ final class CellSession {
     }
 
     private Link linkOf(DeviceSpec device) {
-        return wireIsApart && Wiring.isWired(device) ? wire : main;
+        return wireIsApart && WiredSpecs.isWired(device) ? wire : main;
     }
 
     private void receive(
-            Link link,
-            String gateway,
-            FromGateway message,
-            long cameUs,
-            GatewayRation ration,
-            Cells.Listener listener) {
-        long nowUs = tenure.steadyUs();
-        Transit transit = transit(link.sending, message, cameUs).longerBy(nowUs - cameUs);
-        int doubtMs = doubtMs(link.sending, message, cameUs, transit);
-        sentByUs = nowUs - (transit.atLeastMs() + doubtMs) * 1_000;
+            Link link, String gateway, FromGateway message, long cameUs, GatewayQuota ration, Cells.Listener listener) {
+        long nowUs = context.steadyUs();
+        TransitTime transitTime = transitTime(link.sending, message, cameUs).longerBy(nowUs - cameUs);
+        int doubtMs = doubtMs(link.sending, message, cameUs, transitTime);
+        sentByUs = nowUs - (transitTime.atLeastMs() + doubtMs) * 1_000;
         int epoch = link == main ? serving.issuedEpoch(spec) : 0;
         Session current = link.session;
         if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
@@ -337,7 +334,7 @@ final class CellSession {
                     gateway,
                     message.getNewestVersion(),
                     link == main ? devices() : wired,
-                    tenure.loop().wallUs());
+                    context.loop().wallUs());
             ration.chargeRoster(members.size(), nowUs);
             current = new Session(random.nextLong() | 1, gateway, message.getBoot(), epoch);
             current.canRest = message.getNewestVersion() >= RESTS_SINCE_VERSION;
@@ -356,11 +353,11 @@ final class CellSession {
                 versions.deviceSpeaks(
                         device.getAddress(),
                         item.getRadioVersion(),
-                        tenure.loop().wallUs());
+                        context.loop().wallUs());
             } else if (device != null && (!item.hasSample() || ration.allowsSample(nowUs))) {
                 GatewayItem meant = isForThisLeader(link.sending, message) ? item : withoutVerdict(item);
                 if (meant != null) {
-                    listener.heard(device, Transit.withDoubt(transit.aged(meant), doubtMs));
+                    listener.heard(device, TransitTime.withDoubt(transitTime.aged(meant), doubtMs));
                 }
             }
         }
@@ -390,15 +387,15 @@ final class CellSession {
     }
 
     /** A paused shard logs nothing, and judges its rules by each reading that it hears. */
-    static boolean takesSummaries(Tenure tenure) {
-        return tenure.clusterVersion() >= 4 && !tenure.isPaused();
+    static boolean takesSummaries(LeaderContext context) {
+        return context.clusterVersion() >= 4 && !context.isPaused();
     }
 
     private void sendNews(Link link) {
         Session to = link.sending;
         if (to != null) {
             link.hasNews = true;
-            tenure.agenda().atEnd(() -> flushIfFor(link, to));
+            context.agenda().atEnd(() -> flushIfFor(link, to));
         }
     }
 
@@ -412,7 +409,7 @@ final class CellSession {
             to.awaitingClock.add(item);
         } else if (to != null) {
             if (link.outbox.isEmpty()) {
-                tenure.agenda().atEnd(() -> flushIfFor(link, to));
+                context.agenda().atEnd(() -> flushIfFor(link, to));
             }
             link.outbox.add(item);
             rest.note(item);
@@ -437,22 +434,22 @@ final class CellSession {
     }
 
     /** A batch of another session may echo another leader's clock. */
-    private Transit transit(@Nullable Session of, FromGateway message, long cameUs) {
+    private TransitTime transitTime(@Nullable Session of, FromGateway message, long cameUs) {
         if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
-            return Transit.UNKNOWN;
+            return TransitTime.UNKNOWN;
         }
         long roundTripUs = Math.max(0, cameUs - Math.max(message.getLeaderUs(), of.rosterSentUs));
-        return of.roundTrips.add(roundTripUs, tenure.steadyUs());
+        return of.roundTrips.add(roundTripUs, context.steadyUs());
     }
 
     /** By how much the batch's samples may be dated too late. One of an earlier session was sent to this node too, and echoes its clock. */
-    private int doubtMs(@Nullable Session of, FromGateway message, long cameUs, Transit transit) {
-        if (!message.hasLeaderUs() || tenure.clusterVersion() < 4) {
+    private int doubtMs(@Nullable Session of, FromGateway message, long cameUs, TransitTime transitTime) {
+        if (!message.hasLeaderUs() || context.clusterVersion() < 4) {
             return 0;
         }
-        return Transit.doubtMs(
+        return TransitTime.doubtMs(
                 isForThisLeader(of, message)
-                        ? transit.atMostMs() - transit.atLeastMs()
+                        ? transitTime.atMostMs() - transitTime.atLeastMs()
                         : (cameUs - message.getLeaderUs()) / 1_000);
     }
 
@@ -466,7 +463,7 @@ final class CellSession {
         // Another roster would void the answer to this one, so ends that are slower than any time-out would never meet.
         return current.received == 0
                 && message.getUnknownSession() != current.id
-                && tenure.lateness().readUpToUs() - LONGEST_ROSTER_TRIP_US < current.rosterSentUs;
+                && context.leaderLag().readUpToUs() - LONGEST_ROSTER_TRIP_US < current.rosterSentUs;
     }
 
     private void open(Link link, Session opened, List<DeviceSpec> members, Cells.Listener listener) {
@@ -474,12 +471,12 @@ final class CellSession {
         Roster.Builder roster =
                 lanes.toBuilder().setSession(opened.id).setBoot(opened.boot).setEpoch(opened.epoch);
         members.forEach(device -> roster.addMembers(listener.member(device)));
-        tenure.log().afterBarrier(() -> {
+        context.log().afterBarrier(() -> {
             if (link.sending != null) {
                 flushIfFor(link, link.sending);
             }
             link.sending = opened;
-            opened.rosterSentUs = tenure.steadyUs();
+            opened.rosterSentUs = context.steadyUs();
             tell(opened.gateway, ToGateway.newBuilder().setRoster(roster.setStampUs(opened.rosterSentUs)));
         });
         members.stream().filter(device -> linkOf(device) == link).forEach(listener::sessionOpened);
@@ -492,7 +489,7 @@ final class CellSession {
     }
 
     private void flush(Link link, Session to) {
-        to.sentUs = tenure.steadyUs();
+        to.sentUs = context.steadyUs();
         boolean isCalm = to.canRest
                 && to == main.session
                 && to.received > 0
@@ -500,7 +497,7 @@ final class CellSession {
                 && !wireIsApart
                 && !serving.isUneasy()
                 && monitor.strain() == 0
-                && rest.silentUs(heardUs, to.sentUs) < Serving.MISSED_AFTER_US;
+                && rest.silentUs(heardUs, to.sentUs) < GatewayChooser.MISSED_AFTER_US;
         ShardBatch.Builder batch = ShardBatch.newBuilder()
                 .setSession(to.id)
                 .setBatch(++to.sent)
@@ -509,7 +506,7 @@ final class CellSession {
         if (intake.isLimited()) {
             batch.setCredits(link.credits)
                     .setReportGapMs(OLD_GATEWAYS_GAP_MS)
-                    .setTakesSummaries(takesSummaries(tenure));
+                    .setTakesSummaries(takesSummaries(context));
         }
         if ((intake.isLimited() || monitor.strain() > 0) && to.canRest) {
             batch.setBeatMs(rest.slowBeatMs());
@@ -527,7 +524,7 @@ final class CellSession {
     }
 
     private void tell(String gateway, ToGateway.Builder message) {
-        message.setCell(spec.getGateway()).setBuilding(tenure.building()).setTerm(tenure.term());
+        message.setCell(spec.getGateway()).setBuilding(context.building()).setTerm(context.term());
         transport.send(gateway, Cells.GATEWAY_MAILBOX, message.build().toByteArray());
     }
 }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -39,9 +39,9 @@ final class CellVersions {
      */
     List<DeviceSpec> readableBy(String gateway, int newestVersion, List<DeviceSpec> members, long wallUs) {
         Map<Boolean, List<DeviceSpec>> byReadable = members.stream()
-                .collect(Collectors.partitioningBy(device -> !Wiring.isWired(device)
+                .collect(Collectors.partitioningBy(device -> !WiredSpecs.isWired(device)
                         || Release.CURRENT.isReadableAt(
-                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), Wiring.link(device))));
+                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), WiredSpecs.link(device))));
         if (members.stream().anyMatch(device -> device.getCell().equals(gateway))) {
             long sinceUs = withheld == null ? wallUs : withheld.getSinceUs();
             List<DeviceSpec> unreadable = requireNonNull(byReadable.get(false));

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -21,7 +21,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +33,13 @@ public final class Cells {
     private static final long UNWATCHED_US = Long.MAX_VALUE / 2;
     private static final long WARNS_EVERY_US = 60_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Intake intake = new Intake(this::followIntake);
     private final TurnWatch turns;
     private final UnreadBatches unread;
     private final Transport transport;
     private final RandomGenerator random;
-    private final Witnesses witnesses = new Witnesses();
+    private final DevicesAhead devicesAhead = new DevicesAhead();
     /** They become witnesses once this leader knows that it has not been deposed. */
     private final Set<String> doubted = new HashSet<>();
 
@@ -60,16 +60,16 @@ public final class Cells {
         void heard(DeviceSpec device, GatewayItem item);
     }
 
-    public Cells(Tenure tenure, Transport transport, RandomGenerator random) {
+    public Cells(LeaderContext context, Transport transport, RandomGenerator random) {
         this.random = random;
-        this.tenure = tenure;
+        this.context = context;
         this.transport = transport;
-        unread = new UnreadBatches(tenure.loop(), tenure::steadyUs, tenure.lateness()::unreadSince);
+        unread = new UnreadBatches(context.loop(), context::steadyUs, context.leaderLag()::unreadSince);
         turns = new TurnWatch(
-                tenure.loop(),
+                context.loop(),
                 unread::afterAll,
-                () -> tenure.agenda().run(() -> intake.limit(tenure.steadyUs())),
-                tookUs -> tenure.agenda().run(() -> turned(tookUs)));
+                () -> context.agenda().run(() -> intake.limit(context.steadyUs())),
+                tookUs -> context.agenda().run(() -> turned(tookUs)));
     }
 
     public static String mailbox(String building) {
@@ -78,28 +78,28 @@ public final class Cells {
 
     public void followPlan() {
         Map<String, List<DeviceSpec>> members = new HashMap<>();
-        for (DeviceSpec device : tenure.plan().devices().values()) {
-            if (!tenure.state().device(device.getName()).awaitsHandover()) {
+        for (DeviceSpec device : context.plan().devices().values()) {
+            if (!context.state().device(device.getName()).awaitsHandover()) {
                 members.computeIfAbsent(device.getCell(), any -> new ArrayList<>())
                         .add(device);
             }
         }
-        lanes = new ReportLanes(tenure.plan());
+        lanes = new ReportLanes(context.plan());
         Map<String, CellSession> before = new LinkedHashMap<>(cells);
         cells.clear();
-        for (CellSpec spec : tenure.plan().source().getCellsList()) {
+        for (CellSpec spec : context.plan().source().getCellsList()) {
             CellSession cell = before.remove(spec.getGateway());
             if (cell == null) {
-                cell = new CellSession(tenure, transport, random, intake, spec);
+                cell = new CellSession(context, transport, random, intake, spec);
                 cell.announce();
             }
             cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()), lanes);
             cells.put(spec.getGateway(), cell);
         }
         before.values().forEach(removed -> removed.monitor.end());
-        witnesses.forget(
-                device -> !tenure.plan().devices().containsKey(device),
-                tenure.loop().wallUs());
+        devicesAhead.forget(
+                device -> !context.plan().devices().containsKey(device),
+                context.loop().wallUs());
     }
 
     public Intake intake() {
@@ -110,7 +110,7 @@ public final class Cells {
     public void grantCredits() {
         if (intake.isLimited() && !granting) {
             granting = true;
-            tenure.agenda().atEnd(() -> {
+            context.agenda().atEnd(() -> {
                 granting = false;
                 intake.grant();
             });
@@ -119,39 +119,39 @@ public final class Cells {
 
     /** Whether a reading of the device may stand for others that are not logged. */
     public boolean takesSummariesOf(DeviceSpec device) {
-        return CellSession.takesSummaries(tenure) && lanes != null && lanes.isMergeable(device);
+        return CellSession.takesSummaries(context) && lanes != null && lanes.isMergeable(device);
     }
 
     private void followIntake() {
-        tenure.log().economise(intake.isLimited());
-        tenure.ticker().economise(intake.isLimited());
+        context.log().economise(intake.isLimited());
+        context.ticker().economise(intake.isLimited());
         cells.values().forEach(CellSession::tellOfIntake);
-        if (intake.isLimited() && tenure.steadyUs() - warnedUs >= WARNS_EVERY_US) {
-            warnedUs = tenure.steadyUs();
+        if (intake.isLimited() && context.steadyUs() - warnedUs >= WARNS_EVERY_US) {
+            warnedUs = context.steadyUs();
             LOG.warn(
                     "{} has more work than its leader has processor time for, so reports wait at their gateways. If that lasts, give the coordinators more cores, or split the building.",
-                    tenure.building());
+                    context.building());
         }
     }
 
     private void turned(long tookUs) {
-        intake.turned(tookUs, tenure.log().excessLagUs(), tenure.steadyUs());
+        intake.turned(tookUs, context.log().excessLagUs(), context.steadyUs());
         grantCredits();
     }
 
     public void tick() {
-        tenure.ticker().briskIf(intake.isLimited());
+        context.ticker().briskIf(intake.isLimited());
         if (intake.isLimited()) {
             turns.look();
         }
         cells.values().forEach(CellSession::tick);
         // After the batches of this tick, which may begin a rest.
-        tenure.agenda().soon(() -> tenure.agenda().atEnd(this::watchResting));
-        if (!witnesses.isEmpty()) {
+        context.agenda().soon(() -> context.agenda().atEnd(this::watchResting));
+        if (!devicesAhead.isEmpty()) {
             cells.forEach((name, cell) -> {
-                Witnesses.Server server = cell.server();
+                DevicesAhead.Server server = cell.server();
                 if (server != null) {
-                    witnesses.servedBy(name, server, tenure.loop().wallUs());
+                    devicesAhead.servedBy(name, server, context.loop().wallUs());
                 }
             });
         }
@@ -194,13 +194,13 @@ public final class Cells {
 
     private void watchWithin(long us) {
         if (us == 0) {
-            tenure.ticker().within(0);
-        } else if (us < watchDueUs - tenure.steadyUs()) {
-            watchDueUs = tenure.steadyUs() + us;
+            context.ticker().within(0);
+        } else if (us < watchDueUs - context.steadyUs()) {
+            watchDueUs = context.steadyUs() + us;
             watch.cancel();
-            watch = tenure.loop().poll(us, () -> {
+            watch = context.loop().poll(us, () -> {
                 watchDueUs = UNWATCHED_US;
-                tenure.agenda().runQuietly(this::watchResting);
+                context.agenda().runQuietly(this::watchResting);
             });
         }
     }
@@ -235,7 +235,7 @@ public final class Cells {
     /** The newest batch from the device's cell may have been sent as early as this, so it says nothing of any later time. */
     public long sentByUs(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());
-        return cell == null ? tenure.steadyUs() : cell.sentByUs;
+        return cell == null ? context.steadyUs() : cell.sentByUs;
     }
 
     /** When the device's cell may last have lost or regained its gateway, on the steady clock. */
@@ -257,50 +257,50 @@ public final class Cells {
     /** The device knows of transactions that the log lacks. A deposed leader hears this too, but its barrier never commits. */
     public void showsMoreThanTheLog(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());
-        Witnesses.Server server = cell == null ? null : cell.server();
+        DevicesAhead.Server server = cell == null ? null : cell.server();
         if (cell != null && server != null) {
             doubted.add(device.getName());
-            tenure.log().afterBarrier(() -> {
+            context.log().afterBarrier(() -> {
                 if (doubted.remove(device.getName()) && stopsBuilding(device, cell, server)) {
-                    tenure.halt(
-                            "the devices " + witnesses.devices() + " know of transactions that this shard's log lacks;"
-                                    + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
+                    context.halt("the devices " + devicesAhead.devices()
+                            + " know of transactions that this shard's log lacks;"
+                            + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
                 }
             });
         }
     }
 
     /** A building's only gateway is believed, since no other could ever bear it out. */
-    private boolean stopsBuilding(DeviceSpec device, CellSession cell, Witnesses.Server server) {
+    private boolean stopsBuilding(DeviceSpec device, CellSession cell, DevicesAhead.Server server) {
         Set<String> gateways = cell.gateways();
-        boolean borneOut = witnesses.heard(
+        boolean borneOut = devicesAhead.heard(
                 device.getName(),
                 device.getCell(),
                 gateways,
                 server,
-                tenure.loop().wallUs());
+                context.loop().wallUs());
         return borneOut || (cells.size() == 1 && gateways.size() == 1 && !halted().isEmpty());
     }
 
     /** Whether the device knows of transactions that the log lacks. It then takes part in no more. */
     public boolean isAhead(String device) {
-        return doubted.contains(device) || witnesses.has(device);
+        return doubted.contains(device) || devicesAhead.has(device);
     }
 
     /** The device has forgotten whatever it knew. */
     public void joined(String device) {
         doubted.remove(device);
-        witnesses.forget(device::equals, tenure.loop().wallUs());
+        devicesAhead.forget(device::equals, context.loop().wallUs());
     }
 
     /** The devices that are ahead, while they are too few to stop a cell, and since when on the wall clock. */
     public Map<String, Long> haltedDevices() {
-        return witnesses.haltedDevices();
+        return devicesAhead.haltedDevices();
     }
 
     /** The cells that one gateway's word has stopped, and since when on the wall clock. */
     public Map<String, Long> halted() {
-        return witnesses.haltedCells();
+        return devicesAhead.haltedCells();
     }
 
     /** Whether the gateway that the cell is named for has taken the present roster, and so runs no equipment beyond that. */
@@ -355,7 +355,7 @@ public final class Cells {
 
     /** Whether some gateway can talk to the device. */
     public boolean reaches(DeviceSpec device) {
-        return Wiring.isWired(device) ? isServed(device.getCell()) : isOnAir(device.getCell());
+        return WiredSpecs.isWired(device) ? isServed(device.getCell()) : isOnAir(device.getCell());
     }
 
     /** Each counts only this building's devices. */
@@ -364,7 +364,7 @@ public final class Cells {
                 .map(cell -> cell.getValue()
                         .monitor
                         .row()
-                        .setDevices(tenure.plan().namesIn(cell.getKey()).size())
+                        .setDevices(context.plan().namesIn(cell.getKey()).size())
                         .build())
                 .toList();
     }

@@ -14,11 +14,11 @@ final class RoundTrips {
     private long longestWayDownUs = Long.MAX_VALUE / 2;
     private long heardUs;
 
-    Transit add(long roundTripUs, long nowUs) {
+    TransitTime add(long roundTripUs, long nowUs) {
         quickestUs = Math.min(quickestUs, roundTripUs);
         longestWayDownUs = Math.min(roundTripUs, longestWayDownUs + (nowUs - heardUs + DRIFT - 1) / DRIFT);
         heardUs = nowUs;
-        return new Transit((roundTripUs + 999) / 1_000, (roundTripUs - longestWayDownUs) / 1_000);
+        return new TransitTime((roundTripUs + 999) / 1_000, (roundTripUs - longestWayDownUs) / 1_000);
     }
 
     long quickestUs() {

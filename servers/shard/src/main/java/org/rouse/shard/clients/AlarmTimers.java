@@ -13,7 +13,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.platform.Loop;
 import org.rouse.shard.firing.Watermarks;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Excursion;
 import org.rouse.shard.proto.Fact;
@@ -32,7 +32,7 @@ final class AlarmTimers {
 
     private static final long MOST_PATIENCE_US = 60_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Watermarks watermarks;
     private final Runnable onDue;
     /** It is the loop's own, since one of the agenda's would keep the building from resting. */
@@ -53,17 +53,17 @@ final class AlarmTimers {
     private record Asked(long takenUs, long sinceUs) {}
 
     /** {@code onDue} must call {@link #run}. */
-    AlarmTimers(Tenure tenure, Watermarks watermarks, Runnable onDue) {
-        this.tenure = tenure;
+    AlarmTimers(LeaderContext context, Watermarks watermarks, Runnable onDue) {
+        this.context = context;
         this.watermarks = watermarks;
         this.onDue = onDue;
     }
 
     /** {@code changes} rises with each change to an alarm or a shelving. */
     void run(long changes) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         long nextUs = Math.min(raiseLimits(nowUs), endShelvings(nowUs));
-        BuildingPlan plan = tenure.plan().source();
+        BuildingPlan plan = context.plan().source();
         if (changes != seenChanges || plan.getVersion() != seenVersion || nowUs >= nextEscalationUs) {
             seenChanges = changes;
             seenVersion = plan.getVersion();
@@ -75,9 +75,9 @@ final class AlarmTimers {
             armedUs = nextUs;
             timer = nextUs == Long.MAX_VALUE
                     ? () -> {}
-                    : tenure.loop().after(Math.max(LEAST_WAIT_US, nextUs - nowUs), () -> {
+                    : context.loop().after(Math.max(LEAST_WAIT_US, nextUs - nowUs), () -> {
                         armedUs = Long.MAX_VALUE;
-                        tenure.agenda().run(onDue);
+                        context.agenda().run(onDue);
                     });
         }
     }
@@ -88,20 +88,20 @@ final class AlarmTimers {
         int raised = 0;
         Map<String, Asked> earlier = askedByLimit;
         askedByLimit = new HashMap<>();
-        for (Excursion excursion : tenure.state().excursions().all()) {
+        for (Excursion excursion : context.state().excursions().all()) {
             long dueUs = excursion.getOver() ? Math.min(nowUs, excursion.getDueSteadyUs()) : excursion.getDueSteadyUs();
             DeviceSpec unheard = dueUs <= nowUs ? unheardSensor(excursion) : null;
             if (unheard != null && awaits(excursion.getLimit(), unheard, earlier, nowUs)) {
                 nextUs = Math.min(nextUs, (nowUs / POLL_US + 1) * POLL_US);
             } else if (dueUs <= nowUs && raised++ < MOST_AT_ONCE) {
-                tenure.log()
+                context.log()
                         .record(Fact.newBuilder()
                                 .setRaised(Alarm.newBuilder()
                                         .setKind(Excursions.ALARM_KIND)
                                         .setSubject(excursion.getLimit())
                                         .setText(excursion.getText()
                                                 + (unheard == null ? "" : ", when the sensor was last heard"))
-                                        .setSinceUs(tenure.wallUs(dueUs))
+                                        .setSinceUs(context.wallUs(dueUs))
                                         .setCauseEnded(excursion.getOver())));
             } else {
                 nextUs = Math.min(nextUs, dueUs);
@@ -113,18 +113,18 @@ final class AlarmTimers {
     /** The excursion's sensor, if a reading that ended it within its delay may still be on its way. A pause logs no readings. */
     private @Nullable DeviceSpec unheardSensor(Excursion excursion) {
         String name = excursion.getLimit().substring(excursion.getLimit().indexOf(':') + 1);
-        DeviceSpec sensor = tenure.plan().devices().get(name);
+        DeviceSpec sensor = context.plan().devices().get(name);
         if (sensor == null || excursion.getOver()) {
             return null;
         }
-        long loggedUs = tenure.state().device(name).sampledUs();
-        long heardUs = tenure.isPaused() ? loggedUs : Math.max(loggedUs, watermarks.of(name));
+        long loggedUs = context.state().device(name).sampledUs();
+        long heardUs = context.isPaused() ? loggedUs : Math.max(loggedUs, watermarks.of(name));
         return heardUs >= excursion.getDueSteadyUs() ? null : sensor;
     }
 
     /** Asks the sensor, and tells whether it still has time to answer. Each reading of a backlog starts that time again. */
     private boolean awaits(String limit, DeviceSpec sensor, Map<String, Asked> earlier, long nowUs) {
-        long takenUs = tenure.state().device(sensor.getName()).sampledUs();
+        long takenUs = context.state().device(sensor.getName()).sampledUs();
         Asked asked = earlier.get(limit);
         if (asked == null || asked.takenUs != takenUs) {
             asked = new Asked(takenUs, nowUs);
@@ -136,10 +136,10 @@ final class AlarmTimers {
 
     private long endShelvings(long nowUs) {
         long nextUs = Long.MAX_VALUE;
-        for (Shelving shelving : List.copyOf(tenure.state().shelvedAlarms().all())) {
+        for (Shelving shelving : List.copyOf(context.state().shelvedAlarms().all())) {
             if (shelving.getUntilSteadyUs() <= nowUs) {
                 ShelveOrders.end(
-                        tenure,
+                        context,
                         shelving,
                         Acknowledge.newBuilder().setWhy("its time is up").build());
             } else {
@@ -151,7 +151,7 @@ final class AlarmTimers {
 
     /** A new leader has only the date to tell how long an alarm has waited. A wrong date can bring an escalation on, and delay it by its own time at most. */
     private long escalate(BuildingPlan plan, long nowUs) {
-        ShardState state = tenure.state();
+        ShardState state = context.state();
         Map<Calling, Long> waiting = new HashMap<>();
         AlarmsChanged.Builder due = AlarmsChanged.newBuilder();
         Stream.concat(state.conditions().all().stream(), state.alarms().all().stream())
@@ -170,7 +170,7 @@ final class AlarmTimers {
                             policy.getEscalateAfterMs());
                     long waitedUs = calling.sinceWallUs == 0
                             ? 0
-                            : Math.max(0, tenure.loop().wallUs() - calling.sinceWallUs);
+                            : Math.max(0, context.loop().wallUs() - calling.sinceWallUs);
                     long dueUs = escalations.getOrDefault(calling, nowUs - waitedUs + calling.afterMs * 1000);
                     if (dueUs > nowUs || due.getEscalatedCount() == MOST_AT_ONCE) {
                         waiting.put(calling, dueUs);
@@ -183,7 +183,7 @@ final class AlarmTimers {
                 });
         escalations = waiting;
         if (due.getEscalatedCount() > 0) {
-            tenure.log().record(Fact.newBuilder().setAlarmsChanged(due));
+            context.log().record(Fact.newBuilder().setAlarmsChanged(due));
         }
         return waiting.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
     }

@@ -14,16 +14,16 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
-import org.rouse.shard.battery.Rations;
+import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.inspect.Batteries;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.participant.Pending;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.PendingParts;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.PendingPart;
@@ -35,23 +35,23 @@ import org.rouse.shard.state.HealthFacts;
 final class DeviceAlarms {
     private static final int FEWEST_SILENT_FOR_A_CELL = 5;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
 
-    DeviceAlarms(Tenure tenure) {
-        this.tenure = tenure;
+    DeviceAlarms(LeaderContext context) {
+        this.context = context;
     }
 
     List<Alarm> list() {
         List<Alarm> alarms = new ArrayList<>();
         Map<String, List<String>> troubledByCell = new HashMap<>();
-        for (DeviceSpec device : HealthFacts.troubled(tenure.state(), tenure.steadyUs() - Pending.GRACE_US)) {
+        for (DeviceSpec device : HealthFacts.troubled(context.state(), context.steadyUs() - PendingParts.GRACE_US)) {
             troubledByCell
                     .computeIfAbsent(device.getCell(), cell -> new ArrayList<>())
                     .add(device.getName());
         }
         Set<String> explained = new HashSet<>();
-        for (CellSpec cell : tenure.plan().source().getCellsList()) {
-            List<String> devices = tenure.plan().namesIn(cell.getGateway());
+        for (CellSpec cell : context.plan().source().getCellsList()) {
+            List<String> devices = context.plan().namesIn(cell.getGateway());
             List<String> troubled = troubledByCell.getOrDefault(cell.getGateway(), List.of());
             Alarm outage = outage(cell.getGateway(), devices, troubled);
             if (outage != null) {
@@ -59,7 +59,7 @@ final class DeviceAlarms {
                 explained.addAll(devices);
                 continue;
             }
-            Served served = tenure.state().served(cell.getGateway());
+            Served served = context.state().served(cell.getGateway());
             if (served != null && !served.getGateway().equals(cell.getGateway())) {
                 alarms.add(alarmSince(
                         "backup",
@@ -69,8 +69,10 @@ final class DeviceAlarms {
             }
             troubled.forEach(device -> alarms.addAll(ofDevice(device)));
         }
-        tenure.rations().overspending().forEach((device, spending) -> alarms.add(overspending(device, spending)));
-        for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
+        context.batteryAdmission()
+                .overspending()
+                .forEach((device, spending) -> alarms.add(overspending(device, spending)));
+        for (SafetyRule rule : context.plan().source().getSafetyRulesList()) {
             List<String> unfit = rule.getDevicesList().stream()
                     .filter(device -> !explained.contains(device) && isUnfit(device))
                     .toList();
@@ -81,14 +83,14 @@ final class DeviceAlarms {
                         rule.getName(),
                         "the rule needs " + first + ", whose health is " + fitness(first)
                                 + (unfit.size() > 1 ? " (and " + (unfit.size() - 1) + " more)" : ""),
-                        tenure.state().device(first).diagnosedUs()));
+                        context.state().device(first).diagnosedUs()));
             }
         }
         return alarms;
     }
 
     Alarm alarm(String kind, String subject, String text, long sinceSteadyUs) {
-        return alarmSince(kind, subject, text, tenure.wallUs(sinceSteadyUs));
+        return alarmSince(kind, subject, text, context.wallUs(sinceSteadyUs));
     }
 
     static Alarm alarmSince(String kind, String subject, String text, long sinceWallUs) {
@@ -102,7 +104,7 @@ final class DeviceAlarms {
     }
 
     private @Nullable Alarm outage(String cell, List<String> devices, List<String> troubled) {
-        CellOutage unserved = tenure.state().notes().outage(cell);
+        CellOutage unserved = context.state().notes().outage(cell);
         if (unserved != null) {
             return alarmSince(
                     "unserved",
@@ -118,29 +120,29 @@ final class DeviceAlarms {
                         "unheard",
                         cell,
                         "most devices of this cell are silent; check its radio" + safetyRulesOf(silent),
-                        tenure.state().device(silent.get(0)).diagnosedUs())
+                        context.state().device(silent.get(0)).diagnosedUs())
                 : null;
     }
 
-    private Alarm overspending(String name, Rations.Overspending spending) {
-        DeviceSpec device = requireNonNull(tenure.plan().devices().get(name));
+    private Alarm overspending(String name, BatteryAdmission.Overspending spending) {
+        DeviceSpec device = requireNonNull(context.plan().devices().get(name));
         double times = spending.percent() / 100.0;
         String text = String.format(
                 Locale.ROOT,
                 "it spends %.1f times its allowance, most of it on %s; at that rate a 2,400 mAh battery lasts %.1f years instead of %.1f",
                 times,
-                Batteries.row(tenure, device).getDrainedBy(),
+                Batteries.row(context, device).getDrainedBy(),
                 Figures.batteryYears(times * device.getAllowanceUa()),
                 Figures.batteryYears(device.getAllowanceUa()));
         return alarm("battery", name, text, spending.sinceUs());
     }
 
     private String override(String device) {
-        DeviceSpec spec = tenure.plan().devices().get(device);
-        if (spec == null || !Wiring.isWired(spec)) {
+        DeviceSpec spec = context.plan().devices().get(device);
+        if (spec == null || !WiredSpecs.isWired(spec)) {
             return "the device is in manual override";
         }
-        String formers = tenure.state().device(device).leased().getFormersList().stream()
+        String formers = context.state().device(device).leased().getFormersList().stream()
                 .map(FormerGateway::getGateway)
                 .collect(Collectors.joining(" or "));
         if (spec.hasBacnet() && formers.isEmpty()) {
@@ -156,13 +158,13 @@ final class DeviceAlarms {
     }
 
     private boolean isOverMqtt(String device) {
-        return requireNonNull(tenure.plan().devices().get(device)).hasMqtt();
+        return requireNonNull(context.plan().devices().get(device)).hasMqtt();
     }
 
     private String fault(String device) {
-        DeviceState state = tenure.state().device(device);
+        DeviceState state = context.state().device(device);
         List<String> points =
-                state.unreadable(requireNonNull(tenure.plan().devices().get(device)));
+                state.unreadable(requireNonNull(context.plan().devices().get(device)));
         return state.unfit() || points.isEmpty()
                 ? isOverMqtt(device)
                         ? "its bridge is set to echo commands, or its broker refuses them; the gateway's log says which"
@@ -173,7 +175,7 @@ final class DeviceAlarms {
 
     private String safetyRulesOf(List<String> devices) {
         Set<String> lost = new HashSet<>(devices);
-        long rules = tenure.plan().source().getSafetyRulesList().stream()
+        long rules = context.plan().source().getSafetyRulesList().stream()
                 .filter(rule -> rule.getDevicesList().stream().anyMatch(lost::contains))
                 .count();
         return rules == 0 ? "" : "; safety rules that need it: " + rules;
@@ -182,12 +184,12 @@ final class DeviceAlarms {
     /** All that stand, since one that is left out is taken for cleared. */
     private List<Alarm> ofDevice(String device) {
         List<Alarm> alarms = new ArrayList<>();
-        DeviceState state = tenure.state().device(device);
+        DeviceState state = context.state().device(device);
         Fitness fitness = fitness(device);
         if (!state.pending().isEmpty() && fitness != Fitness.OUT_OF_SERVICE) {
             PendingPart oldest = state.pending().firstEntry().getValue();
-            long dueUs = Pending.dueUs(tenure, device, oldest);
-            if (dueUs < tenure.steadyUs()) {
+            long dueUs = PendingParts.dueUs(context, device, oldest);
+            if (dueUs < context.steadyUs()) {
                 alarms.add(alarm(
                         "overdue", device, "its part of " + Protos.text(oldest.getTxn()) + " is still pending", dueUs));
             }
@@ -225,6 +227,6 @@ final class DeviceAlarms {
     }
 
     private Fitness fitness(String device) {
-        return Objects.requireNonNullElse(HealthFacts.shown(tenure.state(), device), Fitness.UNREACHABLE);
+        return Objects.requireNonNullElse(HealthFacts.shown(context.state(), device), Fitness.UNREACHABLE);
     }
 }

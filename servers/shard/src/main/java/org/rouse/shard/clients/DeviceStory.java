@@ -9,7 +9,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.inspect.HoldRows;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Tuple;
@@ -19,24 +19,24 @@ final class DeviceStory {
 
     private DeviceStory() {}
 
-    static List<String> of(DeviceSpec device, Tenure tenure) {
-        DeviceState state = tenure.state().device(device.getName());
+    static List<String> of(DeviceSpec device, LeaderContext context) {
+        DeviceState state = context.state().device(device.getName());
         List<String> facts = new ArrayList<>();
         facts.add("It is in the cell " + device.getCell() + ", and "
                 + (state.incarnation() == 0
                         ? "has never joined."
-                        : "last reported " + seconds(tenure.steadyUs() - state.sampledUs()) + " ago."));
-        Fitness fitness = HealthFacts.shown(tenure.state(), device.getName());
+                        : "last reported " + seconds(context.steadyUs() - state.sampledUs()) + " ago."));
+        Fitness fitness = HealthFacts.shown(context.state(), device.getName());
         if (fitness != null) {
             facts.add("Its health is " + fitness + ".");
         }
-        HoldRows.of(tenure, device.getName())
-                .forEach(hold -> facts.add(held(hold, tenure.loop().wallUs())
+        HoldRows.of(context, device.getName())
+                .forEach(hold -> facts.add(held(hold, context.loop().wallUs())
                         + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.")));
         state.pending()
                 .values()
                 .forEach(part -> facts.add("Its part of " + Protos.text(part.getTxn()) + " has been pending for "
-                        + seconds(tenure.steadyUs() - part.getSinceSteadyUs()) + "."));
+                        + seconds(context.steadyUs() - part.getSinceSteadyUs()) + "."));
         return facts;
     }
 

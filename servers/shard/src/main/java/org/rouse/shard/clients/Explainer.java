@@ -34,16 +34,16 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.interlock.InterlockJudge;
 import org.rouse.shard.interlock.InterlockStatus;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.shard.state.Notes;
-import org.rouse.shard.state.Unjudged;
+import org.rouse.shard.state.OperatorNotes;
+import org.rouse.shard.state.UnknownHealth;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
@@ -53,13 +53,13 @@ public final class Explainer {
     private static final int TUPLES_SHOWN = 8;
     private static final int DECISIONS_SHOWN = 3;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Participant participant;
     private final Home home;
     private final RecentDecisions recent;
 
-    public Explainer(Tenure tenure, Participant participant, Home home, RecentDecisions recent) {
-        this.tenure = tenure;
+    public Explainer(LeaderContext context, Participant participant, Home home, RecentDecisions recent) {
+        this.context = context;
         this.participant = participant;
         this.home = home;
         this.recent = recent;
@@ -70,13 +70,13 @@ public final class Explainer {
         ShardReply.Builder answer = explanation == null
                 ? ShardReply.newBuilder().setNotFound("no rule, bag or recent transaction has this name" + hint(name))
                 : ShardReply.newBuilder().setExplanation(explanation);
-        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+        context.log().afterBarrier(() -> reply.accept(answer.build()));
     }
 
     private String hint(String name) {
         List<String> rules = Stream.concat(
-                        tenure.plan().rules().values().stream().map(Rule::name),
-                        tenure.plan().interlocks().all().stream().map(Interlock::name))
+                        context.plan().rules().values().stream().map(Rule::name),
+                        context.plan().interlocks().all().stream().map(Interlock::name))
                 .toList();
         return rules.stream()
                 .filter(rule -> Names.standsFor(name, rule))
@@ -84,26 +84,26 @@ public final class Explainer {
                 .map(rule -> "; it is a template, so name one of its rules, such as " + rule)
                 .orElseGet(() -> name.contains(":")
                         ? Names.suggestion(name, rules)
-                        : Names.building(name).equals(tenure.building())
-                                ? tenure.plan().suggestion(name)
+                        : Names.building(name).equals(context.building())
+                                ? context.plan().suggestion(name)
                                 : "");
     }
 
     private Explanation.@Nullable Builder explanation(String name) {
-        if (tenure.plan().owns(name)) {
+        if (context.plan().owns(name)) {
             return bag(name);
         }
-        for (Map.Entry<Long, Rule> rule : tenure.plan().rules().entrySet()) {
+        for (Map.Entry<Long, Rule> rule : context.plan().rules().entrySet()) {
             if (rule.getValue().name().equals(name)) {
                 return rule(rule.getKey(), rule.getValue());
             }
         }
-        for (Interlock interlock : tenure.plan().interlocks().all()) {
+        for (Interlock interlock : context.plan().interlocks().all()) {
             if (interlock.name().equals(name)) {
                 return interlock(interlock);
             }
         }
-        if (!name.startsWith(tenure.building() + ".")) {
+        if (!name.startsWith(context.building() + ".")) {
             return null;
         }
         List<String> running = home.waiting((id, cause) -> Protos.text(id).equals(name));
@@ -123,15 +123,15 @@ public final class Explainer {
                         op.hasEntry() ? Protos.tuple(op.getEntry().getTuple()) : Protos.pattern(op.getPatternList());
                 explanation.addItems(item(word(op.getVerb()) + " " + op.getBag() + " " + tuple, op.getBag()));
             }
-            Set<String> pending = tenure.state().pending().getOrDefault(decision.getTxn(), Set.of());
+            Set<String> pending = context.state().pending().getOrDefault(decision.getTxn(), Set.of());
             pending.forEach(device -> explanation.addFacts("Its part on " + device + " is still pending."));
-            Settled unapplied = tenure.state().unapplied().of(decision.getTxn());
+            Settled unapplied = context.state().unapplied().of(decision.getTxn());
             unapplied.getDroppedList().forEach(bag -> explanation.addFacts("Its part on " + bag + " was dropped."));
             unapplied
                     .getSupersededList()
                     .forEach(bag -> explanation.addFacts("Its part on " + bag + " was superseded."));
             unapplied.getApartList().forEach(apart -> explanation.addFacts(TimedParts.sentence(apart)));
-            tenure.state().staged().of(decision.getTxn()).stream()
+            context.state().staged().of(decision.getTxn()).stream()
                     .filter(part -> part.getOpsCount() > 0)
                     .forEach(part ->
                             explanation.addFacts("Its part on " + part.getBag() + " stands after then, and waits."));
@@ -141,40 +141,40 @@ public final class Explainer {
 
     private Explanation.Builder rule(long id, Rule rule) {
         Explanation.Builder explanation = Explanation.newBuilder().setKind("rule");
-        Disabled disabled = tenure.state().notes().disabled(rule.name(), tenure.steadyUs());
+        Disabled disabled = context.state().notes().disabled(rule.name(), context.steadyUs());
         if (disabled != null) {
             explanation.addFacts(disabled.getBy() + " has disabled it for another "
-                    + seconds(disabled.getUntilSteadyUs() - tenure.steadyUs()) + ".");
+                    + seconds(disabled.getUntilSteadyUs() - context.steadyUs()) + ".");
         }
-        tenure.state().copies().unfinished().stream()
+        context.state().copies().unfinished().stream()
                 .filter(bag -> rule.when().stream().anyMatch(line -> bag.equals(line.bag())))
                 .forEach(bag ->
                         explanation.addFacts("It stands still until its building has a whole copy of " + bag + "."));
-        if (rule.when().stream().anyMatch(line -> Unjudged.clouds(tenure.state(), line))) {
+        if (rule.when().stream().anyMatch(line -> UnknownHealth.clouds(context.state(), line))) {
             explanation.addFacts(
                     "It reads the health of a device that has yet to be judged since a restore, and waits for that if it could matter.");
         }
-        if (tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
+        if (context.quarantine().holds(ErrorSource.rule(rule.name(), id))) {
             explanation.addFacts(
                     "It has met an internal error, and is set aside until that alarm is acknowledged or its text is changed.");
         }
-        if (tenure.halted() != null) {
-            explanation.addFacts("No rule of " + tenure.building() + " fires: " + tenure.halted() + ".");
+        if (context.halted() != null) {
+            explanation.addFacts("No rule of " + context.building() + " fires: " + context.halted() + ".");
         }
-        Long restingSinceUs = tenure.state().restingSinceUs(id);
-        long restUs = restingSinceUs == null ? 0 : restingSinceUs + rule.rest().toMillis() * 1000 - tenure.steadyUs();
+        Long restingSinceUs = context.state().restingSinceUs(id);
+        long restUs = restingSinceUs == null ? 0 : restingSinceUs + rule.rest().toMillis() * 1000 - context.steadyUs();
         if (restUs > 0) {
             explanation.addFacts("Its at most every keeps it from firing for another " + seconds(restUs) + ".");
         }
         Matcher.Result result =
-                Matcher.solve(rule.when(), Map.of(), tenure.state().shelves());
+                Matcher.solve(rule.when(), Map.of(), context.state().shardBags());
         int unmet = result instanceof Matcher.Unmet stop
                 ? stop.line()
                 : result instanceof Matcher.Fault fault
                         ? fault.line()
                         : rule.when().size();
-        Mark mark = tenure.state().mark(id);
-        HeldUp held = tenure.state().heldUp(id);
+        Mark mark = context.state().mark(id);
+        HeldUp held = context.state().heldUp(id);
         if (result instanceof Matcher.Fault fault) {
             explanation.addFacts("It cannot fire: " + text(rule.when().get(unmet)) + " cannot be worked out ("
                     + fault.cause() + ").");
@@ -190,7 +190,7 @@ public final class Explainer {
         } else if (mark != null && mark.getFired()) {
             explanation.addFacts("It matches, and has fired for this match.");
         } else if (mark != null && !rule.dwell().isZero()) {
-            explanation.addFacts("It has matched for " + seconds(tenure.steadyUs() - mark.getSinceSteadyUs())
+            explanation.addFacts("It has matched for " + seconds(context.steadyUs() - mark.getSinceSteadyUs())
                     + " of the " + rule.dwell().toSeconds() + " s that it needs.");
         } else {
             explanation.addFacts("It matches, and has yet to fire.");
@@ -214,7 +214,7 @@ public final class Explainer {
     }
 
     private Explanation.Builder interlock(Interlock interlock) {
-        InterlockStatus status = new InterlockStatus(tenure);
+        InterlockStatus status = new InterlockStatus(context);
         Explanation.Builder explanation =
                 Explanation.newBuilder().setKind("interlock").addAllFacts(status.story(interlock));
         recent.newest(
@@ -231,34 +231,34 @@ public final class Explainer {
     }
 
     private Explanation.Builder bag(String name) {
-        DeviceSpec device = tenure.plan().devices().get(name);
+        DeviceSpec device = context.plan().devices().get(name);
         Explanation.Builder explanation = Explanation.newBuilder()
                 .setKind(device == null ? "bag" : "device")
                 .addItems(item(name, name));
         if (device != null) {
-            explanation.addAllFacts(DeviceStory.of(device, tenure));
-            tenure.plan().interlocks().on(name).stream()
+            explanation.addAllFacts(DeviceStory.of(device, context));
+            context.plan().interlocks().on(name).stream()
                     .limit(TUPLES_SHOWN)
                     .forEach(interlock -> explanation.addFacts("The interlock " + interlock.name() + " names it."));
         }
-        Derivation derivation = tenure.plan().derivations().get(name);
+        Derivation derivation = context.plan().derivations().get(name);
         if (derivation instanceof Aggregate aggregate) {
             explanation.addFacts("It is the " + aggregate.kind().word() + " of " + aggregate.point() + " over "
                     + aggregate.devices().size() + " devices, such as "
                     + aggregate.devices().get(0) + ", with a quorum of " + aggregate.quorum() + ".");
             aggregate.devices().stream()
-                    .filter(member -> !requireNonNullElse(HealthFacts.shown(tenure.state(), member), Fitness.SILENT)
+                    .filter(member -> !requireNonNullElse(HealthFacts.shown(context.state(), member), Fitness.SILENT)
                             .isTrusted())
                     .limit(TUPLES_SHOWN)
                     .forEach(member -> explanation.addFacts("It leaves out " + member + ", which is not healthy."));
         } else if (derivation instanceof Derivation.LoopState loop) {
             explanation.addFacts("It holds the last step of the loop " + loop.rule() + ".");
         }
-        tenure.state().staged().on(name).stream()
+        context.state().staged().on(name).stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .forEach(part -> explanation.addFacts(
                         "Its part of " + Protos.text(part.getStage().getTxn()) + " stands after then, and waits."));
-        List<String> users = tenure.plan().rules().values().stream()
+        List<String> users = context.plan().rules().values().stream()
                 .filter(rule -> rule.lines().stream().anyMatch(line -> name.equals(line.bag())))
                 .map(Rule::name)
                 .toList();
@@ -273,29 +273,29 @@ public final class Explainer {
     private Explanation.Item.Builder item(String line, @Nullable String name) {
         Explanation.Item.Builder item =
                 Explanation.Item.newBuilder().setLine(line).setBag(requireNonNullElse(name, ""));
-        IndexedBag bag = name == null ? null : tenure.state().shelves().bag(name);
+        IndexedBag bag = name == null ? null : context.state().shardBags().bag(name);
         if (name == null || bag == null) {
             return name == null ? item : item.setVerdict("elsewhere");
         }
-        bag = Unjudged.leftOut(name, bag);
+        bag = UnknownHealth.leftOut(name, bag);
         for (Iterator<Entry> entries = bag.entries().iterator();
                 entries.hasNext() && item.getTuplesCount() < TUPLES_SHOWN; ) {
             item.addTuples(entries.next().tuple().toString());
         }
         item.setMoreTuples(bag.size() - item.getTuplesCount());
-        HoldRows.of(tenure, name).stream()
+        HoldRows.of(context, name).stream()
                 .filter(hold -> hold.getInForce()
                         && line.contains(Value.of(hold.getPoint()).toString()))
                 .forEach(hold ->
-                        item.addHolds(DeviceStory.held(hold, tenure.loop().wallUs())));
-        Notes.Change change = tenure.state().notes().lastChange(name);
+                        item.addHolds(DeviceStory.held(hold, context.loop().wallUs())));
+        OperatorNotes.Change change = context.state().notes().lastChange(name);
         if (change != null) {
             TxnId txn = change.txn();
             item.setChangedBy(
                     txn == null
                             ? "the device"
                             : change.cause().isEmpty() ? Protos.text(txn) : change.cause() + " in " + Protos.text(txn));
-            item.setAgeMs(Math.max(0, tenure.steadyUs() - change.steadyUs()) / 1000);
+            item.setAgeMs(Math.max(0, context.steadyUs() - change.steadyUs()) / 1000);
         }
         return item.addAllHeldBy(
                 participant.holders(name).stream().map(Protos::text).toList());

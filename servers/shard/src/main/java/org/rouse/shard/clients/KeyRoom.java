@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.state.Allowance;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.HeapQuota;
 import org.rouse.shard.state.KeyBook;
 
 /**
@@ -20,7 +20,7 @@ final class KeyRoom {
     private static final long MOST_SAFETY_BYTES = 16L << 20;
     private static final int PARTS_OF_A_SHARE = 8;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final KeyBook keys;
     private final Predicate<String> hasDiskRoom;
     /** The {@code safety} answers of this leader that the key book still has, oldest first. */
@@ -30,19 +30,19 @@ final class KeyRoom {
 
     private record Kept(long steadyUs, int bytes) {}
 
-    KeyRoom(Tenure tenure, KeyBook keys, Predicate<String> hasDiskRoom) {
+    KeyRoom(LeaderContext context, KeyBook keys, Predicate<String> hasDiskRoom) {
         this.hasDiskRoom = hasDiskRoom;
-        this.tenure = tenure;
+        this.context = context;
         this.keys = keys;
     }
 
     boolean admits(Urgency urgency) {
-        Allowance answers = tenure.heap().answers();
+        HeapQuota answers = context.heapLimits().answers();
         // Large answers come faster than a busy follower writes them out, so they count as if they stayed in the heap.
         long heapBytes = Math.max(keys.heapBytes(), keys.outsizeBytes());
         if (keys.bytes() < mostBytes()
-                && answers.permits(tenure.building(), heapBytes)
-                && tenure.log().hasRoom()) {
+                && answers.permits(context.building(), heapBytes)
+                && context.log().hasRoom()) {
             return true;
         }
         forgetOld();
@@ -53,19 +53,19 @@ final class KeyRoom {
     void decided(Urgency urgency, Decision decision) {
         if (urgency == Urgency.SAFETY) {
             forgetOld();
-            safety.add(new Kept(tenure.steadyUs(), decision.getSerializedSize()));
+            safety.add(new Kept(context.steadyUs(), decision.getSerializedSize()));
             safetyBytes += decision.getSerializedSize();
         }
     }
 
     private long mostBytes() {
-        return tenure.clusterVersion() >= KeyBook.ON_DISK_SINCE_VERSION && hasDiskRoom.test(tenure.building())
+        return context.clusterVersion() >= KeyBook.ON_DISK_SINCE_VERSION && hasDiskRoom.test(context.building())
                 ? MOST_BYTES
                 : MOST_CRAMPED_BYTES;
     }
 
     private void forgetOld() {
-        while (!safety.isEmpty() && safety.element().steadyUs < tenure.steadyUs() - KeyBook.KEPT_US) {
+        while (!safety.isEmpty() && safety.element().steadyUs < context.steadyUs() - KeyBook.KEPT_US) {
             safetyBytes -= safety.remove().bytes;
         }
     }

@@ -17,8 +17,8 @@ import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.interlock.InterlockStatus;
 import org.rouse.shard.interlock.JoinOrder;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.participant.Sweeps;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.BranchExpiry;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.StagedPart;
@@ -29,30 +29,30 @@ import org.rouse.shard.state.DeviceState;
 public final class LeaderHealth {
     private static final long WAITING_ALARM_US = 15_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final DeviceAlarms deviceAlarms;
     private final RadioAlarms radioAlarms;
     private final Firings firings;
     private final Home home;
-    private final Sweeps sweeps;
+    private final BranchExpiry sweeps;
     private final LoggedAlarms logged;
     private final Function<BuildingPlan, List<Alarm>> ofMachines;
 
     public LeaderHealth(
-            Tenure tenure,
+            LeaderContext context,
             Cells cells,
             Firings firings,
             Home home,
-            Sweeps sweeps,
+            BranchExpiry sweeps,
             WideRounds wideRounds,
             Function<BuildingPlan, List<Alarm>> ofMachines) {
         this.ofMachines = ofMachines;
-        logged = new LoggedAlarms(tenure, firings.watermarks(), this::conditions, firings::lastingCauses);
-        this.tenure = tenure;
+        logged = new LoggedAlarms(context, firings.watermarks(), this::conditions, firings::lastingCauses);
+        this.context = context;
         this.cells = cells;
-        this.deviceAlarms = new DeviceAlarms(tenure);
-        radioAlarms = new RadioAlarms(tenure, cells, home.turns(), wideRounds);
+        this.deviceAlarms = new DeviceAlarms(context);
+        radioAlarms = new RadioAlarms(context, cells, home.turns(), wideRounds);
         this.firings = firings;
         this.home = home;
         this.sweeps = sweeps;
@@ -67,38 +67,38 @@ public final class LeaderHealth {
         ShardStatus.Builder counts = counts();
         logged.list(alarms -> reply.accept(counts.addAllAlarms(alarms)
                 .addAllShelvings(logged.shelvings())
-                .addAllRoutes(AlarmPolicies.routes(tenure.plan().source()))));
+                .addAllRoutes(AlarmPolicies.routes(context.plan().source()))));
     }
 
     private ShardStatus.Builder counts() {
-        BuildingPlan plan = tenure.plan().source();
+        BuildingPlan plan = context.plan().source();
         List<String> unserved = cells.unserved();
         ShardStatus.Builder status = ShardStatus.newBuilder()
-                .setBuilding(tenure.building())
-                .setTerm(tenure.term())
+                .setBuilding(context.building())
+                .setTerm(context.term())
                 .setSiteVersion(plan.getVersion())
                 .setDevices(plan.getDevicesCount())
                 .setCells(plan.getCellsCount())
                 .setCellsServed(plan.getCellsCount() - unserved.size())
                 .setRules(plan.getRulesCount())
                 .setTimeZone(plan.getTimeZone())
-                .putAllHealth(Census.byHealth(tenure))
+                .putAllHealth(HealthCounts.byHealth(context))
                 .setUndecided(home.undecided())
-                .setCommitted(tenure.state().committed())
-                .setAborted(tenure.state().aborted());
+                .setCommitted(context.state().committed())
+                .setAborted(context.state().aborted());
         cells.describeVersions(status);
-        for (DeviceState state : tenure.state().roll()) {
+        for (DeviceState state : context.state().roll()) {
             status.setJoined(status.getJoined() + (state.loggedSample() > 0 ? 1 : 0));
             status.setPendingParts(status.getPendingParts() + state.pendingCount());
         }
         return status.clearAlarms()
                 .setPendingParts(status.getPendingParts()
                         + waiting().size()
-                        + tenure.state().parcels().count());
+                        + context.state().parcels().count());
     }
 
     private List<StagedPart> waiting() {
-        return tenure.state().staged().all().stream()
+        return context.state().staged().all().stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .toList();
     }
@@ -108,11 +108,11 @@ public final class LeaderHealth {
         ShardStatus.Builder status = ShardStatus.newBuilder();
         cells.describeVersions(status);
         radioAlarms.tick();
-        long nowUs = tenure.steadyUs();
-        String halted = tenure.halted();
+        long nowUs = context.steadyUs();
+        String halted = context.halted();
         if (halted != null) {
             status.addAlarms(DeviceAlarms.alarmSince(
-                    tenure.isPaused() ? "paused" : "halted", tenure.building(), halted, tenure.haltedWallUs()));
+                    context.isPaused() ? "paused" : "halted", context.building(), halted, context.haltedWallUs()));
         } else {
             cells.halted()
                     .forEach((cell, sinceUs) -> status.addAlarms(DeviceAlarms.alarmSince(
@@ -141,17 +141,17 @@ public final class LeaderHealth {
                                 + held.txn().getHome()
                                 + " tells the outcome, and rules may not see it change; bring that shard's coordinators back, or the line to them",
                         held.sinceUs())));
-        for (Disabled order : tenure.state().notes().disabled(nowUs)) {
-            if (tenure.plan().rules().values().stream()
+        for (Disabled order : context.state().notes().disabled(nowUs)) {
+            if (context.plan().rules().values().stream()
                     .anyMatch(rule -> Names.standsFor(order.getRule(), rule.name()))) {
                 status.addAlarms(deviceAlarms.alarm(
                         "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
             }
         }
-        new JoinOrder(tenure)
+        new JoinOrder(context)
                 .alarms()
                 .forEach((device, text) -> status.addAlarms(deviceAlarms.alarm("waiting", device, text, nowUs)));
-        new InterlockStatus(tenure)
+        new InterlockStatus(context)
                 .alarms()
                 .forEach((interlock, text) ->
                         status.addAlarms(deviceAlarms.alarm(InterlockStatus.ALARM_KIND, interlock, text, nowUs)));
@@ -171,15 +171,15 @@ public final class LeaderHealth {
                 status.addAlarms(deviceAlarms.alarm(
                         "waiting",
                         building,
-                        "what " + tenure.building()
+                        "what " + context.building()
                                 + " has put there has yet to arrive; a line is down, or that building is paused, full or without a leader",
                         sinceUs + WAITING_ALARM_US));
             }
         });
         return status.addAllAlarms(deviceAlarms.list())
-                .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
+                .addAllAlarms(SiteAlarms.list(context, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())
-                .addAllAlarms(ofMachines.apply(tenure.plan().source()))
+                .addAllAlarms(ofMachines.apply(context.plan().source()))
                 .getAlarmsList();
     }
 
@@ -192,7 +192,7 @@ public final class LeaderHealth {
     }
 
     private void answer(@Nullable ShardReply refusal, Consumer<ShardReply> reply) {
-        tenure.log()
+        context.log()
                 .afterBarrier(() -> reply.accept(
                         refusal != null
                                 ? refusal

@@ -20,7 +20,7 @@ import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Limits;
 import org.rouse.shard.firing.Watermarks;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.AlarmPolicies;
@@ -60,7 +60,7 @@ final class LoggedAlarms {
             Map.entry("crowded", 300_000_000L),
             Map.entry("battery", 3_600_000_000L));
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Supplier<List<Alarm>> conditions;
     private final Supplier<Predicate<Alarm>> lastingCauses;
     private final long tookOverUs;
@@ -74,27 +74,27 @@ final class LoggedAlarms {
 
     /** The state must hold only what is committed. */
     LoggedAlarms(
-            Tenure tenure,
+            LeaderContext context,
             Watermarks watermarks,
             Supplier<List<Alarm>> conditions,
             Supplier<Predicate<Alarm>> lastingCauses) {
-        this.tenure = tenure;
+        this.context = context;
         this.conditions = conditions;
         this.lastingCauses = lastingCauses;
-        tookOverUs = tenure.steadyUs();
+        tookOverUs = context.steadyUs();
         lookedUs = tookOverUs;
-        timers = new AlarmTimers(tenure, watermarks, this::keepTime);
-        tenure.state().conditions().all().stream()
+        timers = new AlarmTimers(context, watermarks, this::keepTime);
+        context.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
                 .forEach(alarm -> unconfirmed.add(alarm.getConditionId()));
-        committed = listing(tenure);
+        committed = listing(context);
         proposed = committed;
     }
 
     void tick() {
-        if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
+        if (context.steadyUs() - lookedUs >= LOOK_EVERY_US) {
             look();
-        } else if (!tenure.state().excursions().all().isEmpty()) {
+        } else if (!context.state().excursions().all().isEmpty()) {
             keepTime();
         }
     }
@@ -108,7 +108,7 @@ final class LoggedAlarms {
     @Nullable
     ShardReply shelve(Shelve order) {
         look();
-        ShardReply refusal = ShelveOrders.obey(tenure, order, find(order.getAlarm()));
+        ShardReply refusal = ShelveOrders.obey(context, order, find(order.getAlarm()));
         keepTime();
         return refusal;
     }
@@ -126,9 +126,9 @@ final class LoggedAlarms {
                 reply.accept(shown());
             }
         };
-        tenure.log().afterCommit(answer);
-        tenure.log().hurry();
-        tenure.agenda().after(COMMIT_PATIENCE_US, answer);
+        context.log().afterCommit(answer);
+        context.log().hurry();
+        context.agenda().after(COMMIT_PATIENCE_US, answer);
     }
 
     /** Until every coordinator can read them in the log, conditions are shown from memory, and have no ids. */
@@ -145,7 +145,7 @@ final class LoggedAlarms {
                 .map(alarm -> ended.contains(alarm.getId())
                         ? alarm.toBuilder().setCauseEnded(true).build()
                         : alarm);
-        return Stream.concat(conditions.get().stream().map(alarm -> described(tenure, alarm)), raised)
+        return Stream.concat(conditions.get().stream().map(alarm -> described(context, alarm)), raised)
                 .toList();
     }
 
@@ -160,7 +160,7 @@ final class LoggedAlarms {
                     .build();
         }
         if (alarm == null) {
-            return refusal.setNotFound("no alarm " + AlarmIds.text(request) + " is open in " + tenure.building()
+            return refusal.setNotFound("no alarm " + AlarmIds.text(request) + " is open in " + context.building()
                             + "; it may have cleared, or somebody may have acknowledged it already")
                     .build();
         }
@@ -172,16 +172,16 @@ final class LoggedAlarms {
         }
         if (!alarm.hasAcknowledged()) {
             Acknowledge.Builder order = request.toBuilder().clearWhy();
-            tenure.log()
+            context.log()
                     .record(Fact.newBuilder()
                             .setAcknowledged(
-                                    isLogged() ? order.setAtUs(tenure.loop().wallUs()) : order));
-            tenure.recordAction(
+                                    isLogged() ? order.setAtUs(context.loop().wallUs()) : order));
+            context.recordAction(
                     request.getBy(),
                     request.getWhy(),
                     "acknowledge",
                     alarm.getSubject(),
-                    "alarm " + tenure.building() + ":" + AlarmIds.text(request)
+                    "alarm " + context.building() + ":" + AlarmIds.text(request)
                             + (alarm.getCount() > 1 ? ", raised " + alarm.getCount() + " times" : "") + ": "
                             + alarm.getText());
             showOnceCommitted();
@@ -191,24 +191,24 @@ final class LoggedAlarms {
 
     private @Nullable Alarm find(Acknowledge order) {
         return order.getCondition() != 0
-                ? tenure.state().conditions().find(order.getCondition())
-                : tenure.state().alarms().find(order.getAlarm());
+                ? context.state().conditions().find(order.getCondition())
+                : context.state().alarms().find(order.getAlarm());
     }
 
     private void keepTime() {
-        timers.run(changes(tenure));
+        timers.run(changes(context));
         showOnceCommitted();
     }
 
     private boolean isLogged() {
-        return tenure.clusterVersion() >= RaisedAlarms.LIVES_VERSION;
+        return context.clusterVersion() >= RaisedAlarms.LIVES_VERSION;
     }
 
     private void look() {
-        lookedUs = tenure.steadyUs();
-        if (tenure.log().latestVersion() >= RaisedAlarms.LIVES_VERSION) {
+        lookedUs = context.steadyUs();
+        if (context.log().latestVersion() >= RaisedAlarms.LIVES_VERSION) {
             ConditionChanges changes =
-                    ConditionChanges.between(tenure.state().conditions().all(), conditions.get());
+                    ConditionChanges.between(context.state().conditions().all(), conditions.get());
             unconfirmed.retainAll(changes.unseen().stream()
                     .filter(this::mayYetBeNoticed)
                     .map(Alarm::getConditionId)
@@ -233,26 +233,26 @@ final class LoggedAlarms {
     }
 
     private void record(AlarmsChanged.Builder changed) {
-        tenure.log().recordLazily(Fact.newBuilder().setAlarmsChanged(changed));
+        context.log().recordLazily(Fact.newBuilder().setAlarmsChanged(changed));
     }
 
     private boolean mayYetBeNoticed(Alarm condition) {
         long withinUs = NOTICED_WITHIN_US.getOrDefault(condition.getKind(), 0L);
-        long ledUs = tenure.steadyUs() - tookOverUs;
+        long ledUs = context.steadyUs() - tookOverUs;
         return ledUs < withinUs && (ledUs < SOON_US || isInTheSite(condition.getSubject()));
     }
 
     private boolean isInTheSite(String deviceOrCell) {
-        return tenure.plan().devices().containsKey(deviceOrCell)
-                || !tenure.plan().namesIn(deviceOrCell).isEmpty();
+        return context.plan().devices().containsKey(deviceOrCell)
+                || !context.plan().namesIn(deviceOrCell).isEmpty();
     }
 
     /** No cause ends in a pause, where a restore may have brought back only some of the site and its state. */
     private List<Long> endedCauses() {
-        List<Alarm> lasting = tenure.state().alarms().all().stream()
+        List<Alarm> lasting = context.state().alarms().all().stream()
                 .filter(alarm -> RaisedAlarms.lasts(alarm) && !alarm.getKind().equals(Excursions.ALARM_KIND))
                 .toList();
-        return lasting.isEmpty() || tenure.isPaused()
+        return lasting.isEmpty() || context.isPaused()
                 ? List.of()
                 : lasting.stream()
                         .filter(lastingCauses.get().negate())
@@ -261,44 +261,44 @@ final class LoggedAlarms {
     }
 
     private void showOnceCommitted() {
-        if (changes(tenure) != proposed.changes) {
-            Listing next = listing(tenure);
+        if (changes(context) != proposed.changes) {
+            Listing next = listing(context);
             proposed = next;
-            tenure.log().afterCommit(() -> committed = next);
+            context.log().afterCommit(() -> committed = next);
         }
     }
 
-    private static long changes(Tenure tenure) {
-        return tenure.state().conditions().changes()
-                + tenure.state().alarms().changes()
-                + tenure.plan().source().getVersion();
+    private static long changes(LeaderContext context) {
+        return context.state().conditions().changes()
+                + context.state().alarms().changes()
+                + context.plan().source().getVersion();
     }
 
-    private static Listing listing(Tenure tenure) {
-        List<Alarm> alarms = new ArrayList<>(tenure.state().conditions().all());
-        for (Alarm alarm : tenure.state().alarms().all()) {
+    private static Listing listing(LeaderContext context) {
+        List<Alarm> alarms = new ArrayList<>(context.state().conditions().all());
+        for (Alarm alarm : context.state().alarms().all()) {
             boolean isOfAnEarlierVersion = !alarm.getCauseEnded() && !RaisedAlarms.lasts(alarm);
             alarms.add(
                     isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm);
         }
-        alarms.replaceAll(alarm -> described(tenure, alarm));
+        alarms.replaceAll(alarm -> described(context, alarm));
         return new Listing(
-                changes(tenure),
+                changes(context),
                 alarms,
-                tenure.state().shelvedAlarms().all().stream()
-                        .map(shelving -> dated(tenure, shelving))
+                context.state().shelvedAlarms().all().stream()
+                        .map(shelving -> dated(context, shelving))
                         .toList());
     }
 
-    private static Alarm described(Tenure tenure, Alarm alarm) {
-        Alarm.Builder described = AlarmPolicies.described(alarm, tenure.state());
-        return (described.hasShelved() ? described.setShelved(dated(tenure, described.getShelved())) : described)
+    private static Alarm described(LeaderContext context, Alarm alarm) {
+        Alarm.Builder described = AlarmPolicies.described(alarm, context.state());
+        return (described.hasShelved() ? described.setShelved(dated(context, described.getShelved())) : described)
                 .build();
     }
 
-    private static Shelving dated(Tenure tenure, Shelving shelving) {
+    private static Shelving dated(LeaderContext context, Shelving shelving) {
         return shelving.toBuilder()
-                .setUntilUs(tenure.wallUs(shelving.getUntilSteadyUs()))
+                .setUntilUs(context.wallUs(shelving.getUntilSteadyUs()))
                 .build();
     }
 }

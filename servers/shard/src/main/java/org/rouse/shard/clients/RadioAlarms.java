@@ -19,7 +19,7 @@ import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.home.ChannelTurns;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.RaisedAlarms;
@@ -32,7 +32,7 @@ final class RadioAlarms {
     private static final long SHEDDING_REMEMBERED_US = 300_000_000;
     private static final long LOOK_EVERY_US = 5_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final ChannelTurns turns;
     private final WideRounds wideRounds;
@@ -41,12 +41,12 @@ final class RadioAlarms {
     private boolean hasLooked;
     private long lookedUs = Long.MIN_VALUE / 2;
 
-    RadioAlarms(Tenure tenure, Cells cells, ChannelTurns turns, WideRounds wideRounds) {
-        this.tenure = tenure;
+    RadioAlarms(LeaderContext context, Cells cells, ChannelTurns turns, WideRounds wideRounds) {
+        this.context = context;
         this.cells = cells;
         this.turns = turns;
         this.wideRounds = wideRounds;
-        Stream.concat(tenure.state().notes().radioAlarms().stream(), tenure.state().conditions().all().stream())
+        Stream.concat(context.state().notes().radioAlarms().stream(), context.state().conditions().all().stream())
                 .filter(alarm -> alarm.getKind().equals(RADIO))
                 .forEach(alarm -> alarms.put(key(RADIO, alarm.getSubject()), alarm));
     }
@@ -56,19 +56,19 @@ final class RadioAlarms {
     }
 
     void tick() {
-        if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
-            lookedUs = tenure.steadyUs();
+        if (context.steadyUs() - lookedUs >= LOOK_EVERY_US) {
+            lookedUs = context.steadyUs();
             Map<String, Alarm> standing = new LinkedHashMap<>();
             for (CellRow cell : cells.rows()) {
                 note(standing, RADIO, cell.getName(), whyWithoutRadio(cell.getName()));
                 note(standing, "crowded", cell.getName(), whyCrowded(cell));
             }
-            for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
+            for (SafetyRule rule : context.plan().source().getSafetyRulesList()) {
                 note(standing, "too-slow", rule.getName(), whyTooSlow(rule));
             }
             alarms = standing;
             hasLooked = true;
-            if (tenure.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
+            if (context.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
                 logForTheNextLeader();
             }
         }
@@ -83,20 +83,20 @@ final class RadioAlarms {
             return "its gateway's radio is gone or sends nothing, so that runs only the wired equipment";
         }
         boolean isKnown =
-                hasLooked && (cells.isServed(cell) || tenure.state().notes().outage(cell) != null);
+                hasLooked && (cells.isServed(cell) || context.state().notes().outage(cell) != null);
         Alarm before = alarms.get(key(RADIO, cell));
         return isKnown || before == null ? null : before.getText();
     }
 
     private void logForTheNextLeader() {
-        List<Alarm> logged = tenure.state().notes().radioAlarms();
+        List<Alarm> logged = context.state().notes().radioAlarms();
         Stream<Alarm> cleared = logged.stream()
                 .filter(alarm -> !alarms.containsKey(key(RADIO, alarm.getSubject())))
                 .map(alarm -> alarm.toBuilder().clearText().build());
         Stream<Alarm> raised =
                 alarms.values().stream().filter(alarm -> alarm.getKind().equals(RADIO) && !logged.contains(alarm));
         Stream.concat(cleared, raised)
-                .forEach(alarm -> tenure.log().recordLazily(Fact.newBuilder().setRadioAlarm(alarm)));
+                .forEach(alarm -> context.log().recordLazily(Fact.newBuilder().setRadioAlarm(alarm)));
     }
 
     private static String key(String kind, String subject) {
@@ -107,13 +107,13 @@ final class RadioAlarms {
         if (text != null) {
             String key = key(kind, subject);
             Alarm before = alarms.get(key);
-            long sinceUs = before == null ? tenure.loop().wallUs() : before.getSinceUs();
+            long sinceUs = before == null ? context.loop().wallUs() : before.getSinceUs();
             standing.put(key, DeviceAlarms.alarmSince(kind, subject, text, sinceUs));
         }
     }
 
     private @Nullable String whyCrowded(CellRow cell) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         Long sinceUs = fullSinceUs.compute(
                 cell.getName(),
                 (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
@@ -134,7 +134,7 @@ final class RadioAlarms {
     private @Nullable String whyTooSlow(SafetyRule rule) {
         Map<String, VotingTime> byCell = new LinkedHashMap<>();
         for (String name : rule.getDevicesList()) {
-            DeviceSpec device = tenure.plan().devices().get(name);
+            DeviceSpec device = context.plan().devices().get(name);
             if (device != null) {
                 boolean sensor =
                         device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);

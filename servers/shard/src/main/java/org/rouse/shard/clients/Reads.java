@@ -7,7 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.DeviceSpec;
@@ -18,12 +18,12 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
 import org.rouse.shard.inspect.HoldRows;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
-import org.rouse.shard.state.Standings;
-import org.rouse.shard.state.Unjudged;
+import org.rouse.shard.state.UnknownHealth;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
@@ -40,35 +40,35 @@ public final class Reads {
     /** How much more room to ask for when the tuples do not fit. Finding their true size would cost as much as sending them. */
     private static final int GROWTH = 16;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Scans scans;
 
-    public Reads(Tenure tenure) {
-        this.tenure = tenure;
-        scans = new Scans(tenure.agenda());
+    public Reads(LeaderContext context) {
+        this.context = context;
+        scans = new Scans(context.agenda());
     }
 
     /** It gathers no more than {@code mostBytes}, if that is not zero. */
     public void read(ReadBag read, int mostBytes, Consumer<ShardReply> reply) {
         String name = read.getBag();
-        IndexedBag bag = tenure.plan().owns(name) ? tenure.state().shelves().bag(name) : null;
+        IndexedBag bag = context.plan().owns(name) ? context.state().shardBags().bag(name) : null;
         if (bag == null) {
             answer(
                     ShardReply.newBuilder()
                             .setNotFound("there is no bag " + Names.quoted(name)
-                                    + tenure.plan().suggestion(name)),
+                                    + context.plan().suggestion(name)),
                     reply);
             return;
         }
-        IndexedBag shown = Unjudged.leftOut(name, bag);
+        IndexedBag shown = UnknownHealth.leftOut(name, bag);
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
         Parcel contents = new Parcel(READ_MIB, mostBytes);
-        BagContents.Bag.Builder share = contents.begin(name, shown).addAllHolds(HoldRows.of(tenure, name));
-        DeviceSpec device = tenure.plan().devices().get(name);
-        if (device != null && Wiring.isWired(device)) {
-            share.setHealth(HealthFacts.word(tenure.state(), device))
+        BagContents.Bag.Builder share = contents.begin(name, shown).addAllHolds(HoldRows.of(context, name));
+        DeviceSpec device = context.plan().devices().get(name);
+        if (device != null && WiredSpecs.isWired(device)) {
+            share.setHealth(HealthFacts.word(context.state(), device))
                     .setNoVote(device.hasMqtt())
-                    .addAllStanding(Standings.of(tenure.state(), device));
+                    .addAllStanding(ActuatorPositions.of(context.state(), device));
         }
         Consumer<Iterator<Entry>> finish = found -> {
             contents.fill(share, found, limit);
@@ -80,7 +80,7 @@ public final class Reads {
         }
         Pattern pattern = Protos.pattern(read.getPatternList());
         Iterator<Entry> indexed =
-                Names.isHealth(name) ? null : tenure.state().shelves().look(name, pattern);
+                Names.isHealth(name) ? null : context.state().shardBags().look(name, pattern);
         List<Entry> oldest = new ArrayList<>();
         if (indexed != null) {
             finish.accept(indexed);
@@ -90,15 +90,15 @@ public final class Reads {
             scans.scan(shown, pattern, limit, found -> finish.accept(found.iterator()));
         } else if (!scans.enqueue(() -> read(read, mostBytes, reply))) {
             reply.accept(
-                    Replies.unavailable(tenure.building() + " has too many reads of large bags waiting; ask again"));
+                    Replies.unavailable(context.building() + " has too many reads of large bags waiting; ask again"));
         }
-        tenure.indexer().poll();
+        context.indexer().poll();
     }
 
     public void dump(int mostBytes, Consumer<ShardReply> reply) {
         Parcel contents = new Parcel(DUMP_MIB, mostBytes);
-        for (StoreBagSpec spec : tenure.plan().source().getBagsList()) {
-            IndexedBag bag = requireNonNull(tenure.state().shelves().bag(spec.getName()));
+        for (StoreBagSpec spec : context.plan().source().getBagsList()) {
+            IndexedBag bag = requireNonNull(context.state().shardBags().bag(spec.getName()));
             contents.add(spec.getName(), bag);
         }
         addBuiltIn(contents);
@@ -107,23 +107,23 @@ public final class Reads {
 
     public void actions(Recall recall, Consumer<ShardReply> reply) {
         ShardReply answer = ShardReply.newBuilder()
-                .setActions(tenure.state().notes().actions(recall))
+                .setActions(context.state().notes().actions(recall))
                 .build();
-        tenure.log().afterCommit(() -> reply.accept(answer));
+        context.log().afterCommit(() -> reply.accept(answer));
     }
 
     /** Health if a rule depends on it, and the open alarms as (rule or key, text, count), with any kind but "raised" after that. */
     private void addBuiltIn(Parcel contents) {
-        Plan plan = tenure.plan();
+        Plan plan = context.plan();
         if (plan.exported().contains(plan.health())
                 || plan.rules().values().stream()
                         .flatMap(rule -> rule.lines().stream())
                         .anyMatch(line -> plan.health().equals(line.bag()))) {
-            IndexedBag bag = requireNonNull(tenure.state().shelves().bag(plan.health()));
-            contents.add(plan.health(), Unjudged.leftOut(plan.health(), bag));
+            IndexedBag bag = requireNonNull(context.state().shardBags().bag(plan.health()));
+            contents.add(plan.health(), UnknownHealth.leftOut(plan.health(), bag));
         }
         IndexedBag alarms = new IndexedBag();
-        for (Alarm alarm : tenure.state().alarms().all()) {
+        for (Alarm alarm : context.state().alarms().all()) {
             List<Value> fields = new ArrayList<>(
                     List.of(Value.of(alarm.getSubject()), Value.of(alarm.getText()), Value.of(alarm.getCount())));
             if (!alarm.getKind().equals(RaisedAlarms.KIND)) {
@@ -132,13 +132,13 @@ public final class Reads {
             alarms.add(new Entry(alarm.getId(), new Tuple(fields)));
         }
         if (alarms.size() > 0) {
-            contents.add(Names.alarms(tenure.building()), alarms);
+            contents.add(Names.alarms(context.building()), alarms);
         }
     }
 
     private void answer(ShardReply.Builder answer, Consumer<ShardReply> reply) {
-        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
-        tenure.log().hurry();
+        context.log().afterBarrier(() -> reply.accept(answer.build()));
+        context.log().hurry();
     }
 
     /** The tuples of one reply. Past its size it gathers no more, and the reply is a mistake and not a part of them. */

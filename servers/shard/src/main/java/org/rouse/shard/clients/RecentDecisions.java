@@ -14,7 +14,7 @@ import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Watch;
 import org.rouse.platform.Loop;
-import org.rouse.shard.state.Allowance;
+import org.rouse.shard.state.HeapQuota;
 
 /**
  * The latest committed decisions. A cursor counts the shard's decisions, so within an epoch it means the same on every
@@ -45,11 +45,11 @@ public final class RecentDecisions {
     }
 
     /** Called before an entry, so that all of the last one's decisions could be read. */
-    public synchronized void trim(String building, Allowance allowance) {
-        while (recent.size() > KEPT || !allowance.permits(building, keptBytes)) {
+    public synchronized void trim(String building, HeapQuota heapQuota) {
+        while (recent.size() > KEPT || !heapQuota.permits(building, keptBytes)) {
             keptBytes -= recent.remove().sizeBytes();
         }
-        allowance.use(building, keptBytes);
+        heapQuota.use(building, keptBytes);
     }
 
     /** Newest first. Only the {@code candidates} are decoded. Any thread may ask. */

@@ -11,7 +11,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Durations;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.RaisedAlarms;
@@ -24,29 +24,29 @@ final class ShelveOrders {
     private ShelveOrders() {}
 
     /** The alarm is null if it is not open. Gives the answer if it refuses. */
-    static @Nullable ShardReply obey(Tenure tenure, Shelve order, @Nullable Alarm alarm) {
+    static @Nullable ShardReply obey(LeaderContext context, Shelve order, @Nullable Alarm alarm) {
         ShardReply.Builder refusal = ShardReply.newBuilder();
         Acknowledge asker = order.getAlarm();
         String id = AlarmIds.text(asker);
-        ShelvedAlarms shelved = tenure.state().shelvedAlarms();
+        ShelvedAlarms shelved = context.state().shelvedAlarms();
         Shelving known = alarm != null
                 ? shelved.of(alarm)
                 : shelved.all().stream()
                         .filter(one -> one.getId().equals(id))
                         .findFirst()
                         .orElse(null);
-        if (tenure.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
+        if (context.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
             return refusal.setMistake("no alarm can be shelved until every coordinator is upgraded")
                     .build();
         }
         if (alarm == null && known == null) {
             return refusal.setNotFound(
-                            "no alarm " + id + " is open or shelved in " + tenure.building() + "; it may have cleared")
+                            "no alarm " + id + " is open or shelved in " + context.building() + "; it may have cleared")
                     .build();
         }
         if (order.getForMs() == 0) {
             if (known != null) {
-                end(tenure, known, asker);
+                end(context, known, asker);
             }
             return null;
         }
@@ -55,7 +55,7 @@ final class ShelveOrders {
                     .build();
         }
         if (known == null && shelved.all().size() >= MOST_SHELVED) {
-            return refusal.setMistake(tenure.building() + " has " + MOST_SHELVED
+            return refusal.setMistake(context.building() + " has " + MOST_SHELVED
                             + " shelved alarms, which is the most; unshelve some")
                     .build();
         }
@@ -66,29 +66,30 @@ final class ShelveOrders {
                         .setSubject(alarm.getSubject())
                         .setId(id);
         record(
-                tenure,
+                context,
                 shelving.setBy(asker.getBy())
                         .setWhy(asker.getWhy())
-                        .setUntilSteadyUs(tenure.steadyUs() + order.getForMs() * 1000),
+                        .setUntilSteadyUs(context.steadyUs() + order.getForMs() * 1000),
                 asker,
                 "shelve",
                 ", for " + Durations.print(Duration.ofMillis(order.getForMs())));
         return null;
     }
 
-    static void end(Tenure tenure, Shelving shelving, Acknowledge asker) {
-        record(tenure, shelving.toBuilder().clearUntilSteadyUs(), asker, "unshelve", "");
+    static void end(LeaderContext context, Shelving shelving, Acknowledge asker) {
+        record(context, shelving.toBuilder().clearUntilSteadyUs(), asker, "unshelve", "");
     }
 
-    private static void record(Tenure tenure, Shelving.Builder shelving, Acknowledge asker, String verb, String time) {
-        tenure.log()
+    private static void record(
+            LeaderContext context, Shelving.Builder shelving, Acknowledge asker, String verb, String time) {
+        context.log()
                 .record(Fact.newBuilder()
                         .setAlarmsChanged(AlarmsChanged.newBuilder().addShelved(shelving)));
-        tenure.recordAction(
+        context.recordAction(
                 asker.getBy(),
                 asker.getWhy(),
                 verb,
                 shelving.getSubject(),
-                "alarm " + tenure.building() + ":" + shelving.getId() + ", " + shelving.getKind() + time);
+                "alarm " + context.building() + ":" + shelving.getId() + ", " + shelving.getKind() + time);
     }
 }

@@ -6,7 +6,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Owners;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
@@ -15,25 +15,25 @@ import org.rouse.shard.state.DeviceState;
 final class SiteAlarms {
     private SiteAlarms() {}
 
-    static List<Alarm> list(Tenure tenure, DeviceAlarms maker) {
+    static List<Alarm> list(LeaderContext context, DeviceAlarms maker) {
         List<Alarm> alarms = new ArrayList<>();
-        List<DeviceState> roll = tenure.state().roll();
+        List<DeviceState> roll = context.state().roll();
         for (int index = 0; index < roll.size(); index++) {
             DeviceState state = roll.get(index);
             if (state.awaitsHandover()) {
-                DeviceSpec device = tenure.plan().source().getDevices(index);
+                DeviceSpec device = context.plan().source().getDevices(index);
                 alarms.add(maker.alarm(
                         "handover",
                         device.getName(),
                         "its unit is not served until " + String.join(", ", device.getFormerBuildingsList())
                                 + " has let it go; see the status for a shard without a leader",
-                        state.diagnosedUs() == 0 ? tenure.steadyUs() : state.diagnosedUs()));
+                        state.diagnosedUs() == 0 ? context.steadyUs() : state.diagnosedUs()));
             }
             boolean unsettled = state.fits() && state.fitting().getOtherSettings();
             if (!unsettled && state.holds().isEmpty()) {
                 continue;
             }
-            DeviceSpec device = tenure.plan().source().getDevices(index);
+            DeviceSpec device = context.plan().source().getDevices(index);
             if (unsettled) {
                 alarms.add(maker.alarm(
                         "settings",

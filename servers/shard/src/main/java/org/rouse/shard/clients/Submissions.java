@@ -39,10 +39,10 @@ import org.rouse.rules.UnvotedLines;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
-import org.rouse.shard.home.Work;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.participant.Pending;
+import org.rouse.shard.home.TransactionSpec;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.PendingParts;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
@@ -62,9 +62,9 @@ public final class Submissions {
     private static final int MOST_WAITING_ON_A_KEY = 16;
     private static final int MOST_WAITING_FOR_THE_DISK = 1_024;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
-    private final Warrants warrants;
+    private final RevocationGuard revocations;
     private final KeyBook keys;
     private final Executor diskReader;
     private final KeyRoom room;
@@ -82,18 +82,18 @@ public final class Submissions {
     private record Running(long linesHash, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
 
     public Submissions(
-            Tenure tenure,
+            LeaderContext context,
             Home home,
-            Warrants warrants,
+            RevocationGuard revocations,
             KeyBook keys,
             Predicate<String> hasDiskRoom,
             Executor diskReader) {
         this.diskReader = diskReader;
-        this.warrants = warrants;
-        this.tenure = tenure;
+        this.revocations = revocations;
+        this.context = context;
         this.home = home;
         this.keys = keys;
-        room = new KeyRoom(tenure, keys, hasDiskRoom);
+        room = new KeyRoom(context, keys, hasDiskRoom);
     }
 
     public void submit(Submit submit, Warrant warrant, Consumer<ShardReply> reply) {
@@ -116,7 +116,7 @@ public final class Submissions {
         if (search == null || !search.readsDisk()) {
             then.accept(search == null ? null : search.answer());
         } else if (waitingForTheDisk >= MOST_WAITING_FOR_THE_DISK) {
-            reply.accept(Replies.unavailable("too many requests are waiting for the disk of " + tenure.building()));
+            reply.accept(Replies.unavailable("too many requests are waiting for the disk of " + context.building()));
         } else {
             waitingForTheDisk++;
             diskReader.execute(() -> {
@@ -132,7 +132,7 @@ public final class Submissions {
     }
 
     private void afterTheDisk(Runnable task) {
-        tenure.loop().execute(() -> tenure.agenda().run(() -> {
+        context.loop().execute(() -> context.agenda().run(() -> {
             waitingForTheDisk--;
             task.run();
         }));
@@ -154,31 +154,31 @@ public final class Submissions {
             if (under.waiting.size() > MOST_WAITING_ON_A_KEY) {
                 under.waiting.remove().accept(Replies.unavailable("too many requests are waiting for this key"));
             }
-        } else if (warrants.isVoid(warrant)) {
-            reply.accept(Warrants.REVOKED);
+        } else if (revocations.isVoid(warrant)) {
+            reply.accept(RevocationGuard.REVOKED);
         } else if (isDraining()) {
             // If the leadership goes meanwhile, the request is passed to the next leader.
-            tenure.agenda().after(DRAIN_POLL_US, () -> submit(submit, warrant, reply));
+            context.agenda().after(DRAIN_POLL_US, () -> submit(submit, warrant, reply));
         } else if (!room.admits(submit.getUrgency())) {
-            reply.accept(Replies.unavailable("the shard of " + tenure.building() + " is too busy to take a new key"));
+            reply.accept(Replies.unavailable("the shard of " + context.building() + " is too busy to take a new key"));
         } else {
             running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
-            Culprit.Client client = new Culprit.Client(Decided.newBuilder()
+            ErrorSource.Client client = new ErrorSource.Client(Decided.newBuilder()
                     .setUrgency(submit.getUrgency())
                     .setLinesHash(linesHash)
                     .setDecision(Decision.newBuilder()
                             .setKey(key)
                             .setBy(submit.getBy())
-                            .setByHand(submit.getByHand() && tenure.clusterVersion() >= Reasons.FIRST_VERSION)
-                            .setWhy(Reasons.loggable(submit.getWhy(), tenure.clusterVersion())))
+                            .setByHand(submit.getByHand() && context.clusterVersion() >= Reasons.FIRST_VERSION)
+                            .setWhy(Reasons.loggable(submit.getWhy(), context.clusterVersion())))
                     .build());
-            if (!tenure.quarantine().isEmpty() && tenure.quarantine().holds(client.lines())) {
+            if (!context.quarantine().isEmpty() && context.quarantine().holds(client.lines())) {
                 refuse(
                         client.cause(),
                         Reason.INVALID,
                         "these lines have met an internal error, and are set aside until its alarm is acknowledged");
             } else {
-                tenure.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause()));
+                context.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause()));
             }
         }
     }
@@ -186,13 +186,13 @@ public final class Submissions {
     /** For a backup: the answer for every key that has been decided by this moment. One may come twice. */
     public List<Iterator<Decided>> answers() {
         return List.of(
-                keys.answersSince(tenure.steadyUs() - KeyBook.KEPT_US),
+                keys.answersSince(context.steadyUs() - KeyBook.KEPT_US),
                 List.copyOf(uncommitted.values()).iterator());
     }
 
     void abortRevoked() {
         new LinkedHashMap<>(undecided).forEach((transaction, warrant) -> {
-            if (warrants.isVoid(warrant)) {
+            if (revocations.isVoid(warrant)) {
                 transaction.withdraw("its token was revoked");
             }
         });
@@ -200,14 +200,14 @@ public final class Submissions {
 
     /** Only a transaction that has reached devices is aborted by a change of leader. Rules fire again by themselves. */
     public boolean drain() {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         drainingSinceUs = nowUs < drainingUntilUs ? drainingSinceUs : nowUs;
         drainingUntilUs = nowUs + DRAIN_LAPSES_US;
         return !isDraining() || !home.hasClientOnTheRadio();
     }
 
     private boolean isDraining() {
-        return tenure.steadyUs() < Math.min(drainingUntilUs, drainingSinceUs + LONGEST_DRAIN_US);
+        return context.steadyUs() < Math.min(drainingUntilUs, drainingSinceUs + LONGEST_DRAIN_US);
     }
 
     public void lookUp(String key, Consumer<ShardReply> reply) {
@@ -220,9 +220,9 @@ public final class Submissions {
         } else if (running.containsKey(key)) {
             reply.accept(answer(Decision.newBuilder().setKey(key).build()));
         } else {
-            tenure.log()
+            context.log()
                     .afterBarrier(() -> reply.accept(ShardReply.newBuilder()
-                            .setNotFound("no transaction with this key is known in " + tenure.building())
+                            .setNotFound("no transaction with this key is known in " + context.building())
                             .build()));
         }
     }
@@ -242,7 +242,7 @@ public final class Submissions {
         boolean acrossSites = RuleText.isAcrossSites(submit.getLines());
         String twoSites = home.meanings()
                 .sites()
-                .objection(tenure.building(), lines, submit.getUrgency() == Urgency.SAFETY, acrossSites);
+                .objection(context.building(), lines, submit.getUrgency() == Urgency.SAFETY, acrossSites);
         if (twoSites != null) {
             refuse(cause, Reason.INVALID, twoSites + ". A request runs where its first bag is");
         } else if (deadline.compareTo(Limits.DEADLINE) > 0) {
@@ -250,31 +250,31 @@ public final class Submissions {
                     cause,
                     Reason.INVALID,
                     "a transaction needs a deadline of at most " + Limits.DEADLINE.toSeconds() + " s");
-        } else if (tenure.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(lines)) {
+        } else if (context.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(lines)) {
             refuse(
                     cause,
                     Reason.INVALID,
                     "not every coordinator knows under holds yet; leave it out, or finish the upgrade first");
         } else if (!submit.getSetting().isEmpty()
-                && !(tenure.plan().derivations().get(submit.getSetting()) instanceof Setting)) {
+                && !(context.plan().derivations().get(submit.getSetting()) instanceof Setting)) {
             refuse(
                     cause,
                     Reason.INVALID,
                     submit.getSetting() + " is no setpoint or schedule; 'rouse settings' lists them");
-        } else if (tenure.clusterVersion() < 4 && RuleText.needsVersion4(lines)) {
+        } else if (context.clusterVersion() < 4 && RuleText.needsVersion4(lines)) {
             refuse(
                     cause,
                     Reason.INVALID,
                     "not every coordinator knows sqrt and conditions yet; finish the upgrade first");
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
-            refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + tenure.building());
+            refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + context.building());
         } else {
-            Work.Owner owner = (transaction, decision) -> {
+            TransactionSpec.Owner owner = (transaction, decision) -> {
                 undecided.remove(transaction);
                 decided(requireNonNull(decision));
             };
             HomeTransaction begun = home.begin(
-                    new Work(
+                    new TransactionSpec(
                             new Program(List.of(), lines)
                                     .acrossSites(acrossSites)
                                     .needsVotes(UnvotedLines.changeSeveralBags(lines)
@@ -282,7 +282,7 @@ public final class Submissions {
                             Map.of(),
                             submit.getUrgency(),
                             deadline,
-                            tenure.loop().wallUs(),
+                            context.loop().wallUs(),
                             cause,
                             owner),
                     null);
@@ -303,7 +303,7 @@ public final class Submissions {
 
     /** A refusal is logged like any outcome, because it promises that the key will never start. */
     private void refuse(Decided cause, Reason reason, String detail) {
-        long nowUs = tenure.loop().wallUs();
+        long nowUs = context.loop().wallUs();
         Decision decision = cause.getDecision().toBuilder()
                 .setTxn(home.nextId())
                 .setBegunUs(nowUs)
@@ -312,7 +312,7 @@ public final class Submissions {
                 .setReason(reason)
                 .setDetail(detail)
                 .build();
-        tenure.log().record(Fact.newBuilder().setDecided(cause.toBuilder().setDecision(decision)));
+        context.log().record(Fact.newBuilder().setDecided(cause.toBuilder().setDecision(decision)));
 
         decided(decision);
     }
@@ -326,9 +326,9 @@ public final class Submissions {
                         .setLinesHash(requireNonNull(running.get(decision.getKey())).linesHash)
                         .build());
         ShardReply answer = answer(decision);
-        tenure.log().afterCommit(() -> {
+        context.log().afterCommit(() -> {
             uncommitted.remove(decision.getKey());
-            Decision committed = tenure.log().asCommitted(decision);
+            Decision committed = context.log().asCommitted(decision);
             ShardReply told = committed.getVoteAgeMs() == decision.getVoteAgeMs()
                     ? answer
                     : answer.toBuilder()
@@ -336,7 +336,7 @@ public final class Submissions {
                             .build();
             requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(told));
         });
-        tenure.log().hurry();
+        context.log().hurry();
     }
 
     /** The outcome is committed, but the states of its parts may rest on later facts. */
@@ -345,7 +345,7 @@ public final class Submissions {
         if (answer.getAnswer().getPartsList().stream().allMatch(part -> part.getState() == PartState.State.PENDING)) {
             reply.accept(answer);
         } else {
-            tenure.log().afterCommit(() -> reply.accept(answer));
+            context.log().afterCommit(() -> reply.accept(answer));
         }
     }
 
@@ -358,7 +358,7 @@ public final class Submissions {
             }
         }
         Map<String, String> apart = new HashMap<>(0);
-        tenure.state()
+        context.state()
                 .unapplied()
                 .of(decision.getTxn())
                 .getApartList()
@@ -366,7 +366,7 @@ public final class Submissions {
         Map<String, Optional<Settled>> reports = new HashMap<>();
         parts.forEach((device, op) -> {
             Optional<Settled> report = op.getToOtherSite()
-                            && tenure.state().parcels().owes(decision.getTxn(), Names.building(device))
+                            && context.state().parcels().owes(decision.getTxn(), Names.building(device))
                     ? Optional.empty()
                     : reports.computeIfAbsent(Names.building(device), building -> report(decision.getTxn(), building));
             answer.addParts(PartState.newBuilder()
@@ -379,10 +379,10 @@ public final class Submissions {
 
     /** What is known of a building's parts: nothing, if it has yet to answer. */
     private Optional<Settled> report(TxnId txn, String building) {
-        if (building.equals(tenure.building())) {
-            return Optional.of(Pending.of(tenure, txn));
+        if (building.equals(context.building())) {
+            return Optional.of(PendingParts.of(context, txn));
         }
-        for (Delivery delivery : tenure.state().deliveries().getOrDefault(txn, List.of())) {
+        for (Delivery delivery : context.state().deliveries().getOrDefault(txn, List.of())) {
             if (delivery.getBuilding().equals(building)) {
                 return delivery.hasLast() ? Optional.of(delivery.getLast()) : Optional.empty();
             }
@@ -391,7 +391,7 @@ public final class Submissions {
     }
 
     private PartState.State state(TxnId txn, String device, Optional<Settled> report) {
-        Settled unapplied = tenure.state().unapplied().of(txn);
+        Settled unapplied = context.state().unapplied().of(txn);
         if (unapplied.getDroppedList().contains(device)) {
             return PartState.State.DROPPED;
         }

@@ -8,7 +8,7 @@ import org.rouse.rules.Aggregate;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.AggregateTally;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -24,8 +24,8 @@ final class AggregateBag extends DerivedBag {
     private final AggregateTally tally;
     private final Pattern reading;
 
-    AggregateBag(Tenure tenure, Home home, String bag, Priority priority, Aggregate aggregate) {
-        super(tenure, home, bag, priority, priority == Priority.SAFETY ? 0 : SPACING_US);
+    AggregateBag(LeaderContext context, Home home, String bag, Priority priority, Aggregate aggregate) {
+        super(context, home, bag, priority, priority == Priority.SAFETY ? 0 : SPACING_US);
         this.aggregate = aggregate;
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
@@ -50,7 +50,7 @@ final class AggregateBag extends DerivedBag {
     }
 
     private boolean count(String device) {
-        Iterator<Entry> found = tenure.state().shelves().find(device, reading);
+        Iterator<Entry> found = context.state().shardBags().find(device, reading);
         return tally.update(
                 device,
                 found.hasNext() && isTrusted(device) ? found.next().tuple().get(1) : null);

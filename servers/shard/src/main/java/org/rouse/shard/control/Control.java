@@ -14,8 +14,8 @@ import org.rouse.rules.Priority;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
-import org.rouse.shard.home.Work;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.home.TransactionSpec;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Condition;
@@ -23,16 +23,16 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /** Something that follows bags, and now and then acts by a transaction whose lines it has worked out already. It has one under way at most. */
-abstract sealed class Control implements Work.Owner permits DerivedBag, LoggedRule {
-    final Tenure tenure;
+abstract sealed class Control implements TransactionSpec.Owner permits DerivedBag, LoggedRule {
+    final LeaderContext context;
 
     private final Home home;
     private @Nullable HomeTransaction underWay;
     private boolean isToBeReviewed;
     private boolean retired;
 
-    Control(Tenure tenure, Home home) {
-        this.tenure = tenure;
+    Control(LeaderContext context, Home home) {
+        this.context = context;
         this.home = home;
     }
 
@@ -67,7 +67,7 @@ abstract sealed class Control implements Work.Owner permits DerivedBag, LoggedRu
 
     /** When a review takes place. By default that is after all that came with the change, such as a boot's readings. */
     void schedule(Runnable review) {
-        tenure.agenda().soon(review);
+        context.agenda().soon(review);
     }
 
     final void reviewSoon() {
@@ -76,7 +76,7 @@ abstract sealed class Control implements Work.Owner permits DerivedBag, LoggedRu
             schedule(() -> {
                 isToBeReviewed = false;
                 if (!retired) {
-                    tenure.agenda().actFor(this::culprit, this::review);
+                    context.agenda().actFor(this::culprit, this::review);
                 }
             });
         }
@@ -88,11 +88,13 @@ abstract sealed class Control implements Work.Owner permits DerivedBag, LoggedRu
     }
 
     final List<Tuple> tuples(String bag) {
-        return tenure.state().shelves().entries(bag).stream().map(Entry::tuple).toList();
+        return context.state().shardBags().entries(bag).stream()
+                .map(Entry::tuple)
+                .toList();
     }
 
     final boolean isTrusted(String device) {
-        Fitness fitness = HealthFacts.shown(tenure.state(), device);
+        Fitness fitness = HealthFacts.shown(context.state(), device);
         return fitness != null && fitness.isTrusted();
     }
 
@@ -109,12 +111,12 @@ abstract sealed class Control implements Work.Owner permits DerivedBag, LoggedRu
                 .setDecision(Decision.newBuilder().setRule(author))
                 .build();
         underWay = home.begin(
-                new Work(
+                new TransactionSpec(
                         new Program(List.of(), lines),
                         Map.of(),
                         Protos.urgency(priority),
                         deadline,
-                        tenure.loop().wallUs(),
+                        context.loop().wallUs(),
                         cause,
                         this),
                 null);

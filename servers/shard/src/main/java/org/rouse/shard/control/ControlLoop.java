@@ -24,7 +24,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.LoopTurns;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
@@ -56,10 +56,10 @@ final class ControlLoop extends LoggedRule {
     /** What kept its last turn from a step. It is recorded once. */
     private @Nullable String stalled;
 
-    ControlLoop(Tenure tenure, Home home, long id, Rule rule, String bag) {
-        super(tenure, home, id, rule);
+    ControlLoop(LeaderContext context, Home home, long id, Rule rule, String bag) {
+        super(context, home, id, rule);
         this.bag = bag;
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         // A restored step has the time of another clock.
         turnedUs = tuples(bag).stream()
                 .filter(tuple -> tuple.size() > 1 && tuple.get(0).equals(Derivation.LoopState.STEP))
@@ -78,12 +78,12 @@ final class ControlLoop extends LoggedRule {
 
     /** It stays due, and is asked again at the next tick. */
     void putOff() {
-        dueUs = tenure.steadyUs() + 1;
+        dueUs = context.steadyUs() + 1;
     }
 
     /** The work is left to a task of its own, so that an error in it sets this rule aside and no other. */
     void beginTurn() {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         dueUs = LoopTurns.nextUs(rule, nowUs);
         if (!isBusy()) {
             long mostUs = 2 * rule.period().toNanos() / 1000;
@@ -91,7 +91,7 @@ final class ControlLoop extends LoggedRule {
             wasIdle = true;
             turnedUs = nowUs;
             Value elapsed = seconds(gapUs > mostUs + LONGEST_FAILOVER_US ? 0 : Math.min(gapUs, mostUs));
-            tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, () -> turn(elapsed)));
+            context.agenda().soon(() -> context.agenda().actFor(this::culprit, () -> turn(elapsed)));
         }
     }
 
@@ -179,7 +179,7 @@ final class ControlLoop extends LoggedRule {
 
     /** A device that is not healthy meets no line, not even a {@code none}. */
     private Matcher.Result solve(List<Line> lines, Map<String, Value> supplied) {
-        Predicate<String> isUnheard = name -> tenure.plan().devices().containsKey(name) && !isTrusted(name);
+        Predicate<String> isUnheard = name -> context.plan().devices().containsKey(name) && !isTrusted(name);
         List<Line> judged = lines.stream()
                 .takeWhile(line -> !line.is(Line.Verb.NONE) || !isUnheard.test(((Line.Seek) line).bag()))
                 .toList();
@@ -188,7 +188,7 @@ final class ControlLoop extends LoggedRule {
                 supplied,
                 (name, pattern) -> isUnheard.test(name)
                         ? Collections.emptyIterator()
-                        : tenure.state().shelves().find(name, pattern));
+                        : context.state().shardBags().find(name, pattern));
         return result instanceof Matcher.Solution && judged.size() < lines.size()
                 ? new Matcher.Unmet(judged.size())
                 : result;
@@ -209,9 +209,9 @@ final class ControlLoop extends LoggedRule {
     /** What it has read of the building's ordinary store bags is checked again by the step. */
     private void addLine(Effect effect, List<Effect> all, List<Line> lines) {
         String name = effect.bag();
-        boolean isChecked = tenure.plan().stores().contains(name)
+        boolean isChecked = context.plan().stores().contains(name)
                 && !Names.isBuiltIn(name)
-                && !tenure.plan().derivations().containsKey(name);
+                && !context.plan().derivations().containsKey(name);
         if (effect instanceof Effect.Put put && (!isCommanded(put, all) || (!put.underHolds() && isHeldAway(put)))) {
             lines.add(put(name, put.entry().tuple()).underHolds(put.underHolds()));
         } else if (effect instanceof Effect.Take take) {
@@ -226,7 +226,7 @@ final class ControlLoop extends LoggedRule {
     /** Whether the actuator has that command already, or a later line replaces it. */
     private boolean isCommanded(Effect.Put put, List<Effect> all) {
         Tuple command = put.entry().tuple();
-        return tenure.plan().role(put.bag(), command) == PointSpec.Role.ACTUATOR
+        return context.plan().role(put.bag(), command) == PointSpec.Role.ACTUATOR
                 && !isMomentary(put)
                 && (tuples(put.bag()).contains(command)
                         || all.subList(all.indexOf(put) + 1, all.size()).stream()
@@ -236,7 +236,7 @@ final class ControlLoop extends LoggedRule {
     }
 
     private boolean isMomentary(Effect.Put put) {
-        DeviceSpec device = requireNonNull(tenure.plan().devices().get(put.bag()));
+        DeviceSpec device = requireNonNull(context.plan().devices().get(put.bag()));
         return device.getPoints(Plan.pointIndex(device, put.entry().tuple().get(0)))
                 .getMomentary();
     }
@@ -244,9 +244,9 @@ final class ControlLoop extends LoggedRule {
     /** Such a line stays in the step, so that the hold stops all of it. */
     private boolean isHeldAway(Effect.Put put) {
         Tuple command = put.entry().tuple();
-        return tenure.state().device(put.bag()).holds().stream()
-                .filter(hold -> ActuatorHolds.endsUs(hold, tenure.steadyUs())
-                                > tenure.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US
+        return context.state().device(put.bag()).holds().stream()
+                .filter(hold -> ActuatorHolds.endsUs(hold, context.steadyUs())
+                                > context.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US
                         || !ActuatorHolds.isBrief(hold))
                 .map(hold -> Protos.tuple(hold.getOp().getEntry().getTuple()))
                 .anyMatch(held -> held.get(0).equals(command.get(0)) && !held.equals(command));

@@ -20,8 +20,8 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.Setting;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 
 /** A building's {@link Control}s, indexed by the bags that they follow. None has logged state but the tuples of its store bag. */
 public final class Controls {
@@ -30,7 +30,7 @@ public final class Controls {
 
     static final String WOULD_HAVE_WAITED = "it would have been held up: ";
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
     private final Map<String, List<Control>> following = new HashMap<>();
 
@@ -41,8 +41,8 @@ public final class Controls {
 
     private final PriorityQueue<ControlLoop> loops = new PriorityQueue<>(Comparator.comparingLong(ControlLoop::dueUs));
 
-    public Controls(Tenure tenure, Home home) {
-        this.tenure = tenure;
+    public Controls(LeaderContext context, Home home) {
+        this.context = context;
         this.home = home;
     }
 
@@ -53,24 +53,24 @@ public final class Controls {
                 (key, maker) -> controls.put(key, Objects.requireNonNullElseGet(former.remove(key), maker));
         Map<String, String> loopBags = new HashMap<>();
         Map<String, Priority> readers = priorities();
-        tenure.plan().derivations().forEach((bag, derivation) -> {
+        context.plan().derivations().forEach((bag, derivation) -> {
             Priority priority = readers.getOrDefault(bag, Priority.NORMAL);
             if (derivation instanceof Aggregate aggregate) {
-                keep.accept(List.of(bag, aggregate), () -> new AggregateBag(tenure, home, bag, priority, aggregate));
+                keep.accept(List.of(bag, aggregate), () -> new AggregateBag(context, home, bag, priority, aggregate));
             } else if (derivation instanceof Setting setting) {
                 keep.accept(
-                        List.of(bag, setting, priority), () -> new SettingBag(tenure, home, bag, priority, setting));
+                        List.of(bag, setting, priority), () -> new SettingBag(context, home, bag, priority, setting));
             } else {
                 loopBags.put(((Derivation.LoopState) derivation).rule(), bag);
             }
         });
-        tenure.plan().rules().forEach((id, rule) -> {
-            if (!rule.firesOnMatches() && !tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
+        context.plan().rules().forEach((id, rule) -> {
+            if (!rule.firesOnMatches() && !context.quarantine().holds(ErrorSource.rule(rule.name(), id))) {
                 keep.accept(
                         List.of(id),
                         () -> rule.isLoop()
-                                ? new ControlLoop(tenure, home, id, rule, requireNonNull(loopBags.get(rule.name())))
-                                : new WatchingRule(tenure, home, id, rule));
+                                ? new ControlLoop(context, home, id, rule, requireNonNull(loopBags.get(rule.name())))
+                                : new WatchingRule(context, home, id, rule));
             }
         });
         former.values().forEach(Control::retire);
@@ -103,7 +103,7 @@ public final class Controls {
     }
 
     public void tick() {
-        while (!loops.isEmpty() && loops.element().dueUs() <= tenure.steadyUs()) {
+        while (!loops.isEmpty() && loops.element().dueUs() <= context.steadyUs()) {
             ControlLoop loop = loops.remove();
             if (loop.rule.lines().stream()
                     .map(line -> derived.get(line.bag()))
@@ -115,19 +115,19 @@ public final class Controls {
             loops.add(loop);
         }
         if (!loops.isEmpty()) {
-            tenure.ticker().within(loops.element().dueUs() - tenure.steadyUs());
+            context.ticker().within(loops.element().dueUs() - context.steadyUs());
         }
     }
 
     /** For each derived bag, that of its most urgent reader. */
     private Map<String, Priority> priorities() {
         Map<String, Priority> priorities = new HashMap<>();
-        for (Rule rule : tenure.plan().derivations().isEmpty()
+        for (Rule rule : context.plan().derivations().isEmpty()
                 ? List.<Rule>of()
-                : tenure.plan().rules().values()) {
+                : context.plan().rules().values()) {
             for (Line line : rule.lines()) {
                 if (line instanceof Line.Seek seek
-                        && tenure.plan().derivations().containsKey(seek.bag())) {
+                        && context.plan().derivations().containsKey(seek.bag())) {
                     priorities.merge(
                             seek.bag(), rule.priority(), BinaryOperator.minBy(Comparator.<Priority>naturalOrder()));
                 }

@@ -11,8 +11,8 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Tuple;
 
 /** Keeps a bag showing what follows from other bags. A change waits for the transactions that have read the old value, and the changes that come meanwhile go together. */
@@ -32,8 +32,8 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     /** Whether its next change ranks before all readers. The first does, since an outage, a pause or an edit may have outdated the value. */
     private boolean goesFirst = true;
 
-    DerivedBag(Tenure tenure, Home home, String bag, Priority priority, long spacingUs) {
-        super(tenure, home);
+    DerivedBag(LeaderContext context, Home home, String bag, Priority priority, long spacingUs) {
+        super(context, home);
         this.bag = bag;
         this.priority = priority;
         this.spacingUs = spacingUs;
@@ -69,7 +69,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     }
 
     private boolean mayChange() {
-        return !tenure.isPaused() && !tenure.quarantine().holds(culprit());
+        return !context.isPaused() && !context.quarantine().holds(culprit());
     }
 
     private List<Line> change() {
@@ -86,20 +86,20 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     }
 
     @Override
-    public final Culprit.Input culprit() {
-        return Culprit.derived(bag);
+    public final ErrorSource.Input culprit() {
+        return ErrorSource.derived(bag);
     }
 
     @Override
     public final void ended(HomeTransaction transaction, @Nullable Decision decision) {
         super.ended(transaction, decision);
-        spentUntilUs = Math.max(spentUntilUs, tenure.steadyUs() - BURST * spacingUs) + spacingUs;
+        spentUntilUs = Math.max(spentUntilUs, context.steadyUs() - BURST * spacingUs) + spacingUs;
         boolean committed = decision != null && decision.getOutcome() == Outcome.COMMITTED;
         goesFirst &= !committed;
-        long pauseUs = committed ? spentUntilUs - tenure.steadyUs() : PAUSE_AFTER_ABORT_US;
+        long pauseUs = committed ? spentUntilUs - context.steadyUs() : PAUSE_AFTER_ABORT_US;
         isWaiting = pauseUs > 0;
         if (isWaiting) {
-            tenure.agenda().after(pauseUs, () -> {
+            context.agenda().after(pauseUs, () -> {
                 isWaiting = false;
                 reviewSoon();
             });

@@ -14,8 +14,8 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.FailureLog;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Value;
 
 /** A rule that is worked out on the logged bags, and asks no sensor. */
@@ -27,11 +27,11 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
 
     private final long id;
 
-    LoggedRule(Tenure tenure, Home home, long id, Rule rule) {
-        super(tenure, home);
+    LoggedRule(LeaderContext context, Home home, long id, Rule rule) {
+        super(context, home);
         this.id = id;
         this.rule = rule;
-        failures = new FailureLog(tenure, home);
+        failures = new FailureLog(context, home);
     }
 
     /** Why the lines have no solution. */
@@ -55,15 +55,15 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
     /** Ahead of any firing that the same change sets off. */
     @Override
     final void schedule(Runnable review) {
-        tenure.agenda().match(review);
+        context.agenda().match(review);
     }
 
     final boolean mayAct() {
-        return tenure.halted() == null
-                && tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) == null
+        return context.halted() == null
+                && context.state().notes().disabled(rule.name(), context.steadyUs()) == null
                 && bagsOf(rule.when()).stream()
-                        .noneMatch(bag -> tenure.state().shelves().bag(bag) == null
-                                || tenure.state().copies().isUnfinished(bag));
+                        .noneMatch(bag -> context.state().shardBags().bag(bag) == null
+                                || context.state().copies().isUnfinished(bag));
     }
 
     /** The lines that change something, with their values. */
@@ -86,8 +86,8 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
     }
 
     @Override
-    public final Culprit culprit() {
-        return Culprit.rule(rule.name(), id);
+    public final ErrorSource culprit() {
+        return ErrorSource.rule(rule.name(), id);
     }
 
     @Override

@@ -9,7 +9,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -21,8 +21,8 @@ final class SettingBag extends DerivedBag {
 
     private final Setting setting;
 
-    SettingBag(Tenure tenure, Home home, String bag, Priority priority, Setting setting) {
-        super(tenure, home, bag, priority, SPACING_US);
+    SettingBag(LeaderContext context, Home home, String bag, Priority priority, Setting setting) {
+        super(context, home, bag, priority, SPACING_US);
         this.setting = setting;
     }
 
@@ -43,7 +43,7 @@ final class SettingBag extends DerivedBag {
     @Override
     List<Tuple> wanted(List<Tuple> shown) {
         Value value = setting.valueAt(
-                shown, ClockFacts.shownTime(tenure.state(), tenure.loop().wallUs()));
+                shown, ClockFacts.shownTime(context.state(), context.loop().wallUs()));
         // Of two orders that differ only in their last field, the newer stays if it is sound.
         Map<List<Value>, Tuple> wanted = new LinkedHashMap<>();
         shown.forEach(tuple -> wanted.merge(

@@ -17,7 +17,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
@@ -35,8 +35,8 @@ final class WatchingRule extends LoggedRule {
     private @Nullable String recordedWait;
     private long restsUntilUs = Long.MIN_VALUE;
 
-    WatchingRule(Tenure tenure, Home home, long id, Rule rule) {
-        super(tenure, home, id, rule);
+    WatchingRule(LeaderContext context, Home home, long id, Rule rule) {
+        super(context, home, id, rule);
         rule.courses().forEach(course -> course.forEach(line -> used.addAll(line.variables())));
     }
 
@@ -60,20 +60,20 @@ final class WatchingRule extends LoggedRule {
             endMatch();
             return;
         }
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         matchSinceUs = matchSinceUs != null ? matchSinceUs : Long.valueOf(nowUs);
         Map<String, Value> values = new HashMap<>(match.bindings());
         values.keySet().retainAll(used);
-        Disabled disabled = tenure.state().notes().disabled(rule.name(), nowUs);
+        Disabled disabled = context.state().notes().disabled(rule.name(), nowUs);
         if (disabled != null) {
-            timer = tenure.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
+            timer = context.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
         }
         if (values.equals(recordedWith) || !mayAct() || leftLying.size() >= MOST_LEFT_LYING) {
             return;
         }
         long dueUs = Math.max(matchSinceUs + rule.dwell().toNanos() / 1000, restsUntilUs);
         if (dueUs > nowUs) {
-            timer = tenure.agenda().after(dueUs - nowUs, this::reviewSoon);
+            timer = context.agenda().after(dueUs - nowUs, this::reviewSoon);
         } else if (wouldCommit(match)) {
             recordedWith = values;
             restsUntilUs = nowUs + rule.rest().toNanos() / 1000;
@@ -110,11 +110,11 @@ final class WatchingRule extends LoggedRule {
     }
 
     private Bags after(List<Effect> effects) {
-        return (bag, pattern) -> Overlay.find(tenure.state().shelves().find(bag, pattern), bag, pattern, effects);
+        return (bag, pattern) -> Overlay.find(context.state().shardBags().find(bag, pattern), bag, pattern, effects);
     }
 
     private boolean isInItsBag(Effect.Take take) {
-        IndexedBag bag = tenure.state().shelves().bag(take.bag());
+        IndexedBag bag = context.state().shardBags().bag(take.bag());
         return bag != null && bag.get(take.entry().id()) != null;
     }
 }

@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HandedOver;
@@ -26,7 +26,7 @@ import org.rouse.shard.state.UnitCounters;
 public final class Handovers {
     private static final long ASK_EVERY_US = 200_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final ShardSender peers;
     private final Cells cells;
     private final List<DeviceSpec> awaited = new ArrayList<>();
@@ -35,8 +35,8 @@ public final class Handovers {
 
     private long askedUs = Long.MIN_VALUE / 2;
 
-    public Handovers(Tenure tenure, ShardSender peers, Cells cells) {
-        this.tenure = tenure;
+    public Handovers(LeaderContext context, ShardSender peers, Cells cells) {
+        this.context = context;
         this.peers = peers;
         this.cells = cells;
     }
@@ -44,19 +44,19 @@ public final class Handovers {
     public void followPlan() {
         answers.clear();
         awaited.clear();
-        for (DeviceSpec device : tenure.plan().devices().values()) {
-            if (tenure.state().device(device.getName()).awaitsHandover()) {
+        for (DeviceSpec device : context.plan().devices().values()) {
+            if (context.state().device(device.getName()).awaitsHandover()) {
                 awaited.add(device);
             }
         }
     }
 
     public void tick() {
-        tenure.ticker().briskIf(!awaited.isEmpty());
-        if (awaited.isEmpty() || tenure.steadyUs() - askedUs < ASK_EVERY_US) {
+        context.ticker().briskIf(!awaited.isEmpty());
+        if (awaited.isEmpty() || context.steadyUs() - askedUs < ASK_EVERY_US) {
             return;
         }
-        askedUs = tenure.steadyUs();
+        askedUs = context.steadyUs();
         Map<String, Handover.Builder> questions = new TreeMap<>();
         for (DeviceSpec device : awaited) {
             for (String building : device.getFormerBuildingsList()) {
@@ -87,11 +87,11 @@ public final class Handovers {
         Set<CellAddress> asked = question.getUnitsList().stream()
                 .map(unit -> new CellAddress(unit.getCell(), unit.getAddress()))
                 .collect(Collectors.toSet());
-        if (tenure.plan().devices().values().stream().map(CellAddress::of).noneMatch(asked::contains)) {
+        if (context.plan().devices().values().stream().map(CellAddress::of).noneMatch(asked::contains)) {
             Handover.Builder answer = Handover.newBuilder()
                     .setVersion(question.getVersion())
-                    .setCounters(UnitCounters.highest(tenure.state()));
-            tenure.log()
+                    .setCounters(UnitCounters.highest(context.state()));
+            context.log()
                     .afterBarrier(
                             () -> peers.send(building, PeerMessage.newBuilder().setHandover(answer)));
         }
@@ -103,7 +103,7 @@ public final class Handovers {
         if (!free.isEmpty()) {
             awaited.removeIf(this::isFree);
             Counters used = answers.values().stream().reduce(Counters.getDefaultInstance(), UnitCounters::higher);
-            tenure.log()
+            context.log()
                     .record(Fact.newBuilder()
                             .setHandedOver(
                                     HandedOver.newBuilder().addAllDevices(free).setCounters(used)));
@@ -116,6 +116,6 @@ public final class Handovers {
     }
 
     private long version() {
-        return tenure.plan().source().getVersion();
+        return context.plan().source().getVersion();
     }
 }

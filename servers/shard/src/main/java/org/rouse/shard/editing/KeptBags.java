@@ -9,10 +9,10 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.StoreBagSpec;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.DeviceSuccessors;
 import org.rouse.shard.state.Plan;
-import org.rouse.shard.state.Succession;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
@@ -28,13 +28,13 @@ public final class KeptBags {
     public static final int VERSION = 4;
 
     private final BuildingPlan next;
-    private final List<Discard> discards;
+    private final List<DiscardedData> discards;
     private final Predicate<String> droppable;
 
-    KeptBags(BuildingPlan old, BuildingPlan next, Succession succession, Predicate<String> droppable) {
+    KeptBags(BuildingPlan old, BuildingPlan next, DeviceSuccessors deviceSuccessors, Predicate<String> droppable) {
         this.next = next;
         this.droppable = droppable;
-        discards = Discard.allOf(old, next, succession);
+        discards = DiscardedData.allOf(old, next, deviceSuccessors);
     }
 
     boolean mayKeepAny() {
@@ -42,7 +42,7 @@ public final class KeptBags {
     }
 
     /** Gives the plan to log, and raises an alarm for what it keeps and one for what it loses. Nothing may be under way on the bags. */
-    BuildingPlan settle(Tenure tenure) {
+    BuildingPlan settle(LeaderContext context) {
         if (discards.isEmpty()) {
             return next;
         }
@@ -52,8 +52,8 @@ public final class KeptBags {
         BuildingPlan.Builder plan = next.toBuilder();
         List<String> losses = new ArrayList<>();
         List<String> kept = new ArrayList<>();
-        for (Discard discard : discards) {
-            List<Tuple> tuples = discard.lostOf(tenure.state().shelves().entries(discard.bag()).stream()
+        for (DiscardedData discard : discards) {
+            List<Tuple> tuples = discard.lostOf(context.state().shardBags().entries(discard.bag()).stream()
                     .map(Entry::tuple)
                     .toList());
             if (!tuples.isEmpty() && droppable.test(discard.bag())) {
@@ -61,15 +61,15 @@ public final class KeptBags {
             } else if (!tuples.isEmpty()) {
                 StoreBagSpec.Builder bag = plan.addBagsBuilder().setKept(true).setName(discard.bag());
                 if (!discard.isWhole() || names.contains(discard.bag())) {
-                    bag.setName(freeName(tenure, names));
+                    bag.setName(freeName(context, names));
                     tuples.forEach(tuple -> bag.addHolds(Protos.data(tuple)));
                 }
                 kept.add(discard.describe("would have lost", tuples, tuples.size()) + "; the bag " + bag.getName()
                         + " keeps that until it is taken");
             }
         }
-        raise(tenure, next.getVersion(), "discarded", losses);
-        raise(tenure, next.getVersion(), "kept", kept);
+        raise(context, next.getVersion(), "discarded", losses);
+        raise(context, next.getVersion(), "kept", kept);
         return plan.build();
     }
 
@@ -81,11 +81,11 @@ public final class KeptBags {
     }
 
     /** Gives the plan in force with one more kept bag, and raises the alarm for it. */
-    static BuildingPlan withBagForALatePut(Tenure tenure, String bag, String name) {
-        BuildingPlan.Builder plan = tenure.plan().source().toBuilder();
+    static BuildingPlan withBagForALatePut(LeaderContext context, String bag, String name) {
+        BuildingPlan.Builder plan = context.plan().source().toBuilder();
         plan.addBagsBuilder().setKept(true).setName(name);
         raise(
-                tenure,
+                context,
                 plan.getVersion(),
                 "kept",
                 List.of(bag + " is gone, but another site put into it before it knew that; the bag " + name
@@ -93,25 +93,25 @@ public final class KeptBags {
         return plan.build();
     }
 
-    private String freeName(Tenure tenure, Set<String> names) {
+    private String freeName(LeaderContext context, Set<String> names) {
         for (int number = 1; ; number++) {
-            String name = tenure.building() + "/kept-" + next.getVersion() + "-" + number;
-            if (tenure.state().shelves().bag(name) == null && names.add(name)) {
+            String name = context.building() + "/kept-" + next.getVersion() + "-" + number;
+            if (context.state().shardBags().bag(name) == null && names.add(name)) {
                 return name;
             }
         }
     }
 
-    private static void raise(Tenure tenure, long version, String kind, List<String> sentences) {
+    private static void raise(LeaderContext context, long version, String kind, List<String> sentences) {
         if (!sentences.isEmpty()) {
             String more = sentences.size() > 1 ? "; the same goes for " + (sentences.size() - 1) + " more bags" : "";
-            tenure.log()
+            context.log()
                     .record(Fact.newBuilder()
                             .setRaised(Alarm.newBuilder()
                                     .setKind(kind)
-                                    .setSubject(tenure.building())
+                                    .setSubject(context.building())
                                     .setText("in version " + version + " " + sentences.get(0) + more)
-                                    .setSinceUs(tenure.loop().wallUs())));
+                                    .setSinceUs(context.loop().wallUs())));
         }
     }
 }

@@ -6,7 +6,7 @@ import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.ShardReply;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 
 /**
@@ -18,12 +18,12 @@ import org.rouse.shard.proto.Fact;
 public final class RenameGuard {
     private static final long ABANDONED_AFTER_US = Duration.ofMinutes(10).toMillis() * 1_000;
 
-    private final Tenure tenure;
-    private final Changeover changeover;
+    private final LeaderContext context;
+    private final PlanSwitch planSwitch;
 
-    public RenameGuard(Tenure tenure, Changeover changeover) {
-        this.tenure = tenure;
-        this.changeover = changeover;
+    public RenameGuard(LeaderContext context, PlanSwitch planSwitch) {
+        this.context = context;
+        this.planSwitch = planSwitch;
     }
 
     public void notice(RenameNotice notice, Consumer<ShardReply> reply) {
@@ -32,8 +32,8 @@ public final class RenameGuard {
                 .setVersion(notice.getVersion())
                 .addAllRules(notice.getRulesList())
                 .setInstalled(notice.getInstalled())
-                .setSinceSteadyUs(tenure.steadyUs())
-                .setUntilSteadyUs(tenure.steadyUs() + ABANDONED_AFTER_US));
+                .setSinceSteadyUs(context.steadyUs())
+                .setUntilSteadyUs(context.steadyUs() + ABANDONED_AFTER_US));
         answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()), reply);
     }
 
@@ -41,7 +41,7 @@ public final class RenameGuard {
     public void screen(Disable order, Consumer<ShardReply> reply, Runnable obey) {
         String rule = order.getRule();
         if (order.getCarried()
-                || tenure.state().notes().renameNotices().stream()
+                || context.state().notes().renameNotices().stream()
                         .noneMatch(notice ->
                                 stands(notice) && notice.getRulesList().contains(rule))) {
             obey.run();
@@ -58,15 +58,15 @@ public final class RenameGuard {
     }
 
     private boolean stands(RenameNotice notice) {
-        return notice.getVersion() > tenure.plan().source().getVersion()
-                && (tenure.steadyUs() < notice.getUntilSteadyUs() || changeover.isWaiting());
+        return notice.getVersion() > context.plan().source().getVersion()
+                && (context.steadyUs() < notice.getUntilSteadyUs() || planSwitch.isWaiting());
     }
 
     private void record(RenameNotice.Builder notice) {
-        tenure.log().record(Fact.newBuilder().setRenameNotice(notice));
+        context.log().record(Fact.newBuilder().setRenameNotice(notice));
     }
 
     private void answer(ShardReply.Builder answer, Consumer<ShardReply> reply) {
-        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+        context.log().afterBarrier(() -> reply.accept(answer.build()));
     }
 }

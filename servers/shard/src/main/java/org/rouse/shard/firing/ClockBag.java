@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Names;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Ticked;
@@ -40,7 +40,7 @@ public final class ClockBag {
     /** Leaves the first minute of summer time its own share. */
     private static final long LONGEST_LAG_US = 40_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Participant participant;
     private final Firings firings;
     private final NavigableSet<LocalDateTime> passed = new TreeSet<>();
@@ -48,8 +48,8 @@ public final class ClockBag {
     /** Since when, on the steady clock, it has waited at a minute that was left out. */
     private @Nullable Long stoppedUs;
 
-    public ClockBag(Tenure tenure, Participant participant, Firings firings) {
-        this.tenure = tenure;
+    public ClockBag(LeaderContext context, Participant participant, Firings firings) {
+        this.context = context;
         this.participant = participant;
         this.firings = firings;
     }
@@ -61,20 +61,20 @@ public final class ClockBag {
 
     public void tick() {
         turn();
-        tenure.ticker().briskIf(stoppedUs != null);
-        long leftUs = MINUTE_US - Math.floorMod(tenure.loop().wallUs(), MINUTE_US);
-        tenure.ticker().within(firings.schedules().isEmpty() ? leftUs : Math.min(leftUs, JUMP_SEEN_WITHIN_US));
+        context.ticker().briskIf(stoppedUs != null);
+        long leftUs = MINUTE_US - Math.floorMod(context.loop().wallUs(), MINUTE_US);
+        context.ticker().within(firings.schedules().isEmpty() ? leftUs : Math.min(leftUs, JUMP_SEEN_WITHIN_US));
     }
 
     private void turn() {
-        long now = Math.floorDiv(tenure.loop().wallUs(), MINUTE_US);
-        if ((now == minute && stoppedUs == null) || tenure.state().shelves().bag(Names.CLOCK) == null) {
+        long now = Math.floorDiv(context.loop().wallUs(), MINUTE_US);
+        if ((now == minute && stoppedUs == null) || context.state().shardBags().bag(Names.CLOCK) == null) {
             return;
         }
-        ZoneId zone = ClockFacts.zone(tenure.state());
+        ZoneId zone = ClockFacts.zone(context.state());
         LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochSecond(now * 60), zone);
-        LocalDateTime shown = ClockFace.read(tuples(tenure.state()));
-        if (tenure.isPaused() && (shown != null || tenure.state().epoch().isHalfRestored())) {
+        LocalDateTime shown = ClockFace.read(tuples(context.state()));
+        if (context.isPaused() && (shown != null || context.state().epoch().isHalfRestored())) {
             // No rule is matched now, so the minutes are left for the resumption to go through.
             return;
         }
@@ -86,13 +86,13 @@ public final class ClockBag {
             shown = passed.pollFirst();
             if (shown == null) {
                 stoppedUs = null;
-                show(time, tenure.steadyUs());
+                show(time, context.steadyUs());
                 return;
             }
-            stoppedUs = tenure.steadyUs();
+            stoppedUs = context.steadyUs();
             show(
                     shown,
-                    tenure.steadyUs() - Math.max(0, sinceUs(shown.atZone(zone).toInstant())));
+                    context.steadyUs() - Math.max(0, sinceUs(shown.atZone(zone).toInstant())));
         }
     }
 
@@ -115,28 +115,28 @@ public final class ClockBag {
                 && change != null
                 && change.isGap()
                 && sinceUs(change.getInstant()) < LONGEST_LAG_US
-                && tenure.steadyUs() - stoppedUs < LONGEST_STOP_US
+                && context.steadyUs() - stoppedUs < LONGEST_STOP_US
                 && firings.owesDailyFiringSince(stoppedUs);
     }
 
     private void show(LocalDateTime time, long happenedUs) {
-        List<Tuple> shown = tuples(tenure.state());
+        List<Tuple> shown = tuples(context.state());
         Ticked.Builder ticked = Ticked.newBuilder();
         for (Tuple tuple : ClockFace.at(time)) {
             if (!shown.contains(tuple)) {
                 participant.sweeps().builtInShows(Names.CLOCK, tuple);
-                ticked.addTuples(Protos.data(new Entry(tenure.uniqueId(), tuple)));
+                ticked.addTuples(Protos.data(new Entry(context.uniqueId(), tuple)));
             }
         }
-        tenure.log().recordAsOf(happenedUs, Fact.newBuilder().setTicked(ticked));
-        tenure.agenda().matchNow();
+        context.log().recordAsOf(happenedUs, Fact.newBuilder().setTicked(ticked));
+        context.agenda().matchNow();
     }
 
     private long sinceUs(Instant instant) {
-        return tenure.loop().wallUs() - instant.toEpochMilli() * 1000;
+        return context.loop().wallUs() - instant.toEpochMilli() * 1000;
     }
 
     private static List<Tuple> tuples(ShardState state) {
-        return state.shelves().entries(Names.CLOCK).stream().map(Entry::tuple).toList();
+        return state.shardBags().entries(Names.CLOCK).stream().map(Entry::tuple).toList();
     }
 }

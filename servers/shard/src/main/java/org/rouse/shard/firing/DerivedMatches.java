@@ -2,8 +2,8 @@ package org.rouse.shard.firing;
 
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
+import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 
@@ -11,9 +11,9 @@ import org.rouse.shard.proto.RulePast;
 final class DerivedMatches {
     final MatchHistory history;
     final MatchTimeline timeline;
-    final Takeovers takeovers;
-    final Inquiries inquiries;
-    final Verdicts verdicts;
+    final AmbiguousMatches ambiguousMatches;
+    final WatermarkQueries inquiries;
+    final MissRecorder verdicts;
     private final SkippedTimes skippedTimes;
 
     /**
@@ -22,14 +22,14 @@ final class DerivedMatches {
      */
     static DerivedMatches of(Trigger trigger, MatchTimeline.Sight sight, long startUs) {
         // A rule that starts now has steps in the log only if it was set aside, and nobody has followed them since.
-        RulePast past = startUs == Track.EVER_US
-                ? trigger.tenure.state().pasts().of(trigger.id)
+        RulePast past = startUs == LineHistory.EVER_US
+                ? trigger.context.state().pasts().of(trigger.id)
                 : RulePast.getDefaultInstance();
         if (!past.getBeforeOutage()) {
             return new DerivedMatches(trigger, past, sight, startUs);
         }
         DerivedMatches old = new DerivedMatches(trigger, past, sight, startUs);
-        old.takeovers.follow(null);
+        old.ambiguousMatches.follow(null);
         Takeover owed = trigger.rule.priority() == Priority.SAFETY ? old.takeoverSinceCommit() : null;
         if (owed != null) {
             old.history.settle(owed.atUs());
@@ -46,18 +46,18 @@ final class DerivedMatches {
     private @Nullable Takeover takeoverSinceCommit() {
         Match match = timeline.current();
         Mark commit = match == null ? null : history.commitIn(match);
-        return match == null || commit == null ? null : takeovers.lasting(match, commit);
+        return match == null || commit == null ? null : ambiguousMatches.lasting(match, commit);
     }
 
     private DerivedMatches(Trigger trigger, RulePast past, MatchTimeline.Sight sight, long startUs) {
         Watermarks watermarks = trigger.firings.watermarks;
-        history = new MatchHistory(trigger.tenure, watermarks, trigger.id, trigger.rule, past, sight, startUs);
+        history = new MatchHistory(trigger.context, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
         skippedTimes = new SkippedTimes(trigger, history);
-        takeovers = new Takeovers(timeline);
-        inquiries = new Inquiries(
-                trigger.tenure, watermarks, trigger.rule.priority(), () -> trigger.firings.review(trigger));
-        verdicts = new Verdicts(trigger, history, takeovers, inquiries);
+        ambiguousMatches = new AmbiguousMatches(timeline);
+        inquiries = new WatermarkQueries(
+                trigger.context, watermarks, trigger.rule.priority(), () -> trigger.firings.review(trigger));
+        verdicts = new MissRecorder(trigger, history, ambiguousMatches, inquiries);
     }
 
     /** Before the trigger acts. */
@@ -66,7 +66,8 @@ final class DerivedMatches {
         if (stepUs != null) {
             verdicts.judgeUnknownTimes(stepUs);
         }
-        if (takeovers.follow(stepUs == null ? null : Long.valueOf(Math.min(stepUs, timeline.earliestUs(stepUs))))) {
+        if (ambiguousMatches.follow(
+                stepUs == null ? null : Long.valueOf(Math.min(stepUs, timeline.earliestUs(stepUs))))) {
             history.touch();
         }
     }
@@ -81,11 +82,11 @@ final class DerivedMatches {
     private long blindBreakUs() {
         Mark last = history.lastCommit();
         Match ended = last == null ? null : timeline.matchAt(last.getFiredSteadyUs());
-        if (ended == null || ended.isOpen() || timeline.tracks.stream().noneMatch(Track::wasBlind)) {
+        if (ended == null || ended.isOpen() || timeline.tracks.stream().noneMatch(LineHistory::wasBlind)) {
             return Long.MAX_VALUE;
         }
         Match current = timeline.current();
-        return takeovers
+        return ambiguousMatches
                         .mayHaveBridged(ended.endUs(), current == null ? Long.MAX_VALUE : current.beginUs())
                         .isEmpty()
                 ? Long.MAX_VALUE

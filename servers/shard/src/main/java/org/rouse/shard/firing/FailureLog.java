@@ -13,7 +13,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.Lists;
@@ -23,11 +23,11 @@ public final class FailureLog {
     /** A text names no more bags than this. The outcome lists them all. */
     private static final int MOST_NAMED = 5;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
 
-    public FailureLog(Tenure tenure, Home home) {
-        this.tenure = tenure;
+    public FailureLog(LeaderContext context, Home home) {
+        this.context = context;
         this.home = home;
     }
 
@@ -72,7 +72,7 @@ public final class FailureLog {
             Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
             record(
                     rule,
-                    tenure.clusterVersion() >= 4
+                    context.clusterVersion() >= 4
                             ? decision.setMayHaveMissed(true).addAllUnheard(unheard)
                             : decision);
         }
@@ -88,17 +88,17 @@ public final class FailureLog {
 
     /** It stays until somebody acknowledges it. */
     public void alarm(String kind, Rule rule, String text) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()
                                 .setKind(kind)
                                 .setSubject(rule.name())
                                 .setText(text)
-                                .setSinceUs(tenure.loop().wallUs())));
+                                .setSinceUs(context.loop().wallUs())));
     }
 
     private Decision.Builder aborted(Rule rule, Reason reason, String bag, String detail) {
-        long nowUs = tenure.loop().wallUs();
+        long nowUs = context.loop().wallUs();
         return Decision.newBuilder()
                 .setTxn(home.nextId())
                 .setRule(rule.name())
@@ -111,7 +111,7 @@ public final class FailureLog {
     }
 
     private void record(Rule rule, Decision.Builder decision) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setDecided(Decided.newBuilder()
                                 .setDecision(decision)

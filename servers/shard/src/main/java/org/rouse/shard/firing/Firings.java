@@ -28,8 +28,8 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
@@ -49,7 +49,7 @@ public final class Firings {
 
     private static final String EDITED = "the rule was changed or removed";
 
-    final Tenure tenure;
+    final LeaderContext context;
     final Home home;
     final RandomGenerator random;
     final FailureLog failures;
@@ -66,20 +66,20 @@ public final class Firings {
     /** The rules of the first plan were there before this leader, or are as old as the devices. */
     private boolean hasFollowedAPlan;
 
-    public Firings(Tenure tenure, Home home, Watermarks watermarks, RandomGenerator random) {
+    public Firings(LeaderContext context, Home home, Watermarks watermarks, RandomGenerator random) {
         this.watermarks = watermarks;
-        this.tenure = tenure;
+        this.context = context;
         this.home = home;
         this.random = random;
-        failures = new FailureLog(tenure, home);
+        failures = new FailureLog(context, home);
         unlogged = new UnloggedBags(
-                tenure,
+                context,
                 (bag, changedUs) -> {
                     if (changedUs != null) {
                         watermarks.heardInPause(bag, changedUs);
                     }
                     bagChanged(bag, changedUs);
-                    tenure.agenda().matchNow();
+                    context.agenda().matchNow();
                 },
                 watermarks::gapInPause);
     }
@@ -95,7 +95,7 @@ public final class Firings {
     }
 
     public void followPlan() {
-        Map<Long, Rule> rules = new LinkedHashMap<>(tenure.plan().rules());
+        Map<Long, Rule> rules = new LinkedHashMap<>(context.plan().rules());
         rules.entrySet()
                 .removeIf(rule -> !rule.getValue().firesOnMatches() || isSetAside(rule.getKey(), rule.getValue()));
         Map<String, Trigger> edited = new HashMap<>();
@@ -104,7 +104,7 @@ public final class Firings {
             if (rules.containsKey(id)) {
                 return;
             }
-            String why = tenure.plan().rules().containsKey(id) ? "the rule met an internal error" : EDITED;
+            String why = context.plan().rules().containsKey(id) ? "the rule met an internal error" : EDITED;
             trigger.retire(why);
             if (names.contains(trigger.rule.name())) {
                 edited.put(trigger.rule.name(), trigger);
@@ -115,14 +115,14 @@ public final class Firings {
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
         watermarks.followPlan();
-        watching.renumber(tenure.plan().numbers());
+        watching.renumber(context.plan().numbers());
         schedules.clear();
-        rules.forEach((id, rule) -> tenure.agenda()
-                .actFor(() -> Culprit.rule(rule.name(), id), () -> follow(id, rule, edited.get(rule.name()))));
-        tenure.plan().rules().keySet().stream()
+        rules.forEach((id, rule) -> context.agenda()
+                .actFor(() -> ErrorSource.rule(rule.name(), id), () -> follow(id, rule, edited.get(rule.name()))));
+        context.plan().rules().keySet().stream()
                 .filter(id -> !rules.containsKey(id))
                 .forEach(this::forgetTimer);
-        hasFollowedAPlan = !tenure.plan().devices().isEmpty() || !triggers.isEmpty();
+        hasFollowedAPlan = !context.plan().devices().isEmpty() || !triggers.isEmpty();
     }
 
     boolean hasFollowedAPlan() {
@@ -131,21 +131,21 @@ public final class Firings {
 
     /** The names of the rules that are in quarantine. */
     public Set<String> setAside() {
-        return tenure.plan().rules().entrySet().stream()
+        return context.plan().rules().entrySet().stream()
                 .filter(rule -> isSetAside(rule.getKey(), rule.getValue()))
                 .map(rule -> rule.getValue().name())
                 .collect(Collectors.toSet());
     }
 
     private boolean isSetAside(long id, Rule rule) {
-        return !tenure.quarantine().isEmpty() && tenure.quarantine().holds(Culprit.rule(rule.name(), id));
+        return !context.quarantine().isEmpty() && context.quarantine().holds(ErrorSource.rule(rule.name(), id));
     }
 
     /** Nobody watches the match of a rule that is set aside, so that time does not count towards its {@code when for}. */
     private void forgetTimer(long id) {
-        Mark mark = tenure.state().mark(id);
+        Mark mark = context.state().mark(id);
         if (mark != null && !mark.getFired()) {
-            tenure.log().record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(id)));
+            context.log().record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(id)));
         }
     }
 
@@ -161,7 +161,7 @@ public final class Firings {
         }
         // Which alternative a firing reads depends on the health of their devices.
         if (Alternatives.occurIn(rule.when())) {
-            watching.computeIfAbsent(tenure.plan().health(), any -> new ArrayList<>())
+            watching.computeIfAbsent(context.plan().health(), any -> new ArrayList<>())
                     .add(trigger);
         }
         review(trigger);
@@ -173,7 +173,7 @@ public final class Firings {
     }
 
     public void bagChanged(String bag) {
-        bagChanged(bag, tenure.log().asOfUs());
+        bagChanged(bag, context.log().asOfUs());
     }
 
     private void bagChanged(String bag, @Nullable Long changedUs) {
@@ -190,7 +190,7 @@ public final class Firings {
     public Map<String, Long> throttled() {
         Map<String, Long> throttled = new LinkedHashMap<>();
         for (Trigger trigger : triggers.values()) {
-            Long sinceUs = trigger.pace.throttledSinceUs();
+            Long sinceUs = trigger.firingBackoff.throttledSinceUs();
             if (sinceUs != null) {
                 throttled.put(trigger.rule.name(), sinceUs);
             }
@@ -210,13 +210,13 @@ public final class Firings {
     }
 
     public void disable(Disable order, Consumer<ShardReply> reply) {
-        List<String> named = tenure.plan().rules().values().stream()
+        List<String> named = context.plan().rules().values().stream()
                 .map(Rule::name)
                 .filter(rule -> Names.standsFor(order.getRule(), rule))
                 .toList();
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         boolean carried = order.getCarried();
         Disabled fact = Disabled.newBuilder()
                 .setEdit(carried ? order.getEdit() : 0)
@@ -227,13 +227,13 @@ public final class Firings {
                 .setBy(order.getBy())
                 .build();
         if (carried ? fact.getEdit() != 0 || outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
-            tenure.log().record(Fact.newBuilder().setDisabled(fact));
+            context.log().record(Fact.newBuilder().setDisabled(fact));
         }
         if (carried) {
             answer.setExplanation(Explanation.getDefaultInstance());
         } else if (!named.isEmpty()) {
             boolean enables = order.getForMs() == 0;
-            tenure.recordAction(
+            context.recordAction(
                     order.getBy(),
                     order.getWhy(),
                     enables ? "enable" : "disable",
@@ -245,7 +245,7 @@ public final class Firings {
             if (!Names.standsFor(order.getRule(), trigger.rule.name())) {
                 continue;
             }
-            Disabled still = tenure.state().notes().disabled(trigger.rule.name(), tenure.steadyUs());
+            Disabled still = context.state().notes().disabled(trigger.rule.name(), context.steadyUs());
             if (still != null && order.getForMs() == 0) {
                 answer.setMistake("all of " + still.getRule()
                         + " is disabled; enable that, and disable the ones that should stay so");
@@ -254,22 +254,22 @@ public final class Firings {
             }
             review(trigger);
         }
-        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+        context.log().afterBarrier(() -> reply.accept(answer.build()));
     }
 
     private boolean outlastsOthers(Disabled order) {
-        return tenure.state().notes().disabled(order.getRule(), order.getUntilSteadyUs() - CARRYING_US) == null;
+        return context.state().notes().disabled(order.getRule(), order.getUntilSteadyUs() - CARRYING_US) == null;
     }
 
     /** An order stays when its rule leaves, and would hold again if that came back. */
     private boolean replacesAnother(Disabled order) {
-        return tenure.state().notes().disabled(tenure.steadyUs()).stream()
+        return context.state().notes().disabled(context.steadyUs()).stream()
                 .anyMatch(other -> Names.standsFor(order.getRule(), other.getRule()));
     }
 
     /** Changes to that building's bags have been passed over, so nobody can tell which matches they made. */
     void lostTrackOf(String building, Set<String> unchanged) {
-        Set<String> bags = tenure.plan().imported().getOrDefault(building, Set.of());
+        Set<String> bags = context.plan().imported().getOrDefault(building, Set.of());
         for (Trigger trigger : triggers.values()) {
             List<String> lost = trigger.watched.stream()
                     .filter(bag -> bags.contains(bag) && !unchanged.contains(bag))
@@ -287,7 +287,7 @@ public final class Firings {
             failures.alarm(
                     "unworkable",
                     trigger.rule,
-                    "it does not fire: " + tenure.building() + " has no room for a copy of " + bag + ", which weighs "
+                    "it does not fire: " + context.building() + " has no room for a copy of " + bag + ", which weighs "
                             + (heapBytes >> 20)
                             + " MiB; take tuples out, move that line to do, or give the coordinators more heap");
         }
@@ -306,9 +306,9 @@ public final class Firings {
 
     void review(Trigger trigger) {
         if (toReview.add(trigger)) {
-            tenure.agenda().match(() -> {
+            context.agenda().match(() -> {
                 toReview.remove(trigger);
-                tenure.agenda().actFor(trigger::culprit, trigger::review);
+                context.agenda().actFor(trigger::culprit, trigger::review);
             });
         }
     }
@@ -317,39 +317,39 @@ public final class Firings {
     public void followedUp(Decision followUp) {
         Integer cascade = stagedCascades.get(followUp.getFollows().getTxn());
         if (cascade != null) {
-            committed(followUp, cascade, Pace.Count.DOUBTED);
+            committed(followUp, cascade, FiringBackoff.Count.DOUBTED);
         }
     }
 
     /** A firing at another site carries its cascade on through its parcel. */
     public void arrived(Decision followUp, int cascade) {
-        committed(followUp, cascade, Pace.Count.DOUBTED);
+        committed(followUp, cascade, FiringBackoff.Count.DOUBTED);
     }
 
     /** Another shard's firing carries its cascade on to the rules that watch what it changes here. */
     public void concluding(Conclusion conclusion) {
-        Prepared branch = conclusion.getCommit() ? tenure.state().prepared(conclusion.getTxn()) : null;
+        Prepared branch = conclusion.getCommit() ? context.state().prepared(conclusion.getTxn()) : null;
         if (branch != null && conclusion.hasCascade()) {
             setOff(
                     branch.getOpsList(),
                     conclusion.getCascade(),
-                    conclusion.getCountIsWhole() ? Pace.Count.WHOLE : Pace.Count.DOUBTED_ABROAD);
+                    conclusion.getCountIsWhole() ? FiringBackoff.Count.WHOLE : FiringBackoff.Count.DOUBTED_ABROAD);
         } else if (branch != null && !conclusion.getCountIsWhole()) {
             for (Op op : branch.getOpsList()) {
-                watching.getOrDefault(op.getBag(), List.of()).forEach(trigger -> trigger.pace.doubt());
+                watching.getOrDefault(op.getBag(), List.of()).forEach(trigger -> trigger.firingBackoff.doubt());
             }
         }
     }
 
-    void committed(Decision decision, int cascade, Pace.Count count) {
-        if (tenure.state().staged().transactions().contains(decision.getTxn())) {
-            stagedCascades.keySet().retainAll(tenure.state().staged().transactions());
+    void committed(Decision decision, int cascade, FiringBackoff.Count count) {
+        if (context.state().staged().transactions().contains(decision.getTxn())) {
+            stagedCascades.keySet().retainAll(context.state().staged().transactions());
             stagedCascades.put(decision.getTxn(), cascade);
         }
         setOff(decision.getOpsList(), cascade, count);
     }
 
-    private void setOff(List<Op> ops, int cascade, Pace.Count count) {
+    private void setOff(List<Op> ops, int cascade, FiringBackoff.Count count) {
         Map<String, LoopSense.Change> changes = new LinkedHashMap<>(0);
         for (Op op : ops) {
             if (op.getVerb() == Verb.PUT || op.getVerb() == Verb.GET) {
@@ -360,7 +360,7 @@ public final class Firings {
                     (put ? change.put() : change.taken())
                             .add(Protos.tuple(op.getEntry().getTuple()));
                 }
-                if (tenure.plan().exported().contains(op.getBag())) {
+                if (context.plan().exported().contains(op.getBag())) {
                     untold.add(SetOff.newBuilder()
                             .setBag(op.getBag())
                             .setPut(put)
@@ -374,7 +374,7 @@ public final class Firings {
 
     /** A firing in another building has made this change to a bag, whose copy has yet to show it. */
     void setOffByFeed(BagChange fed, SetOff by) {
-        IndexedBag copy = tenure.state().shelves().bag(fed.getBag());
+        IndexedBag copy = context.state().shardBags().bag(fed.getBag());
         List<Tuple> put = fed.getAddedList().stream()
                 .map(entry -> Protos.tuple(entry.getTuple()))
                 .toList();
@@ -386,10 +386,10 @@ public final class Firings {
         setOff(
                 new LoopSense.Change(fed.getBag(), by.getPut() ? put : List.of(), taken),
                 by.getCascade(),
-                Pace.Count.DOUBTED_ABROAD);
+                FiringBackoff.Count.DOUBTED_ABROAD);
     }
 
-    private void setOff(LoopSense.Change change, int cascade, Pace.Count count) {
+    private void setOff(LoopSense.Change change, int cascade, FiringBackoff.Count count) {
         for (Trigger trigger : watching.getOrDefault(change.bag(), List.of())) {
             trigger.setOff(change, cascade, count);
         }

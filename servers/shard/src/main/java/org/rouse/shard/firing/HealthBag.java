@@ -9,14 +9,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Devices;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Diagnosed;
@@ -49,11 +49,11 @@ public final class HealthBag implements Cells.Listener {
     private static final long SWEEP_EVERY_US = 10_000_000;
     private static final int SWEPT_A_TICK = 1_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final Participant participant;
     private final Devices devices;
-    private final Heartbeats heartbeats;
+    private final LivenessProbes livenessProbes;
     private final Watermarks watermarks;
     private final Consumer<String> onDiagnosed;
     private final Map<String, Service> services = new HashMap<>();
@@ -67,14 +67,18 @@ public final class HealthBag implements Cells.Listener {
     private record Service(boolean served, long sinceUs) {}
 
     public HealthBag(
-            Tenure tenure, Cells cells, Participant participant, Watermarks watermarks, Consumer<String> onDiagnosed) {
+            LeaderContext context,
+            Cells cells,
+            Participant participant,
+            Watermarks watermarks,
+            Consumer<String> onDiagnosed) {
         this.onDiagnosed = onDiagnosed;
         this.watermarks = watermarks;
-        this.tenure = tenure;
+        this.context = context;
         this.cells = cells;
         this.participant = participant;
         this.devices = participant.devices();
-        this.heartbeats = new Heartbeats(tenure, cells);
+        this.livenessProbes = new LivenessProbes(context, cells);
     }
 
     @Override
@@ -96,11 +100,11 @@ public final class HealthBag implements Cells.Listener {
         watermarks.hearing(device, item);
         devices.heard(device, item);
         if (!item.hasSilent()) {
-            tenure.state().device(device.getName()).heard(tenure.steadyUs());
+            context.state().device(device.getName()).heard(context.steadyUs());
         }
         // After the whole batch: a boot and the fault that outlasted it must not show as a moment of health.
         if (mayChangeHealth(device, item) && news.add(device)) {
-            tenure.agenda().soon(() -> {
+            context.agenda().soon(() -> {
                 news.remove(device);
                 review(device);
             });
@@ -108,16 +112,16 @@ public final class HealthBag implements Cells.Listener {
     }
 
     public void followPlan() {
-        heartbeats.followPlan();
+        livenessProbes.followPlan();
         beginSweep();
         sweepSome();
     }
 
     public void tick() {
-        heartbeats.tick();
+        livenessProbes.tick();
         watermarks.tick();
-        boolean due = tenure.steadyUs() - sweptUs >= SWEEP_EVERY_US;
-        for (CellSpec cell : tenure.plan().source().getCellsList()) {
+        boolean due = context.steadyUs() - sweptUs >= SWEEP_EVERY_US;
+        for (CellSpec cell : context.plan().source().getCellsList()) {
             note(services, cell.getGateway(), cells.isServed(cell.getGateway()));
             note(radios, cell.getGateway(), cells.isOnAir(cell.getGateway()));
         }
@@ -125,25 +129,25 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
-        tenure.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - tenure.steadyUs());
+        context.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - context.steadyUs());
     }
 
     private void note(Map<String, Service> known, String cell, boolean served) {
         Service before = known.get(cell);
         if (before == null || before.served != served) {
-            known.put(cell, new Service(served, tenure.steadyUs()));
+            known.put(cell, new Service(served, context.steadyUs()));
         }
     }
 
     /** Most items are votes and acknowledgements, which say of a healthy device only that it still is. */
     private boolean mayChangeHealth(DeviceSpec device, GatewayItem item) {
         return !(item.hasVote() || item.hasOffer() || item.hasApplied())
-                || HealthFacts.shown(tenure.state(), device.getName()) != Fitness.OK;
+                || HealthFacts.shown(context.state(), device.getName()) != Fitness.OK;
     }
 
     private void beginSweep() {
-        sweptUs = tenure.steadyUs();
-        unswept = tenure.plan().devices().values().iterator();
+        sweptUs = context.steadyUs();
+        unswept = context.plan().devices().values().iterator();
     }
 
     private void sweepSome() {
@@ -153,17 +157,17 @@ public final class HealthBag implements Cells.Listener {
     }
 
     private void review(DeviceSpec device) {
-        Fitness shown = HealthFacts.shown(tenure.state(), device.getName());
+        Fitness shown = HealthFacts.shown(context.state(), device.getName());
         Fitness fitness = diagnose(device, shown);
-        if (fitness != null && fitness != shown && tenure.plan().devices().containsKey(device.getName())) {
+        if (fitness != null && fitness != shown && context.plan().devices().containsKey(device.getName())) {
 
             Tuple tuple = fitness.tuple(device.getName());
-            participant.sweeps().builtInShows(tenure.plan().health(), tuple);
-            tenure.log()
+            participant.sweeps().builtInShows(context.plan().health(), tuple);
+            context.log()
                     .record(Fact.newBuilder()
                             .setDiagnosed(Diagnosed.newBuilder()
-                                    .setEntry(Protos.data(new Entry(tenure.uniqueId(), tuple)))
-                                    .setSteadyUs(tenure.steadyUs())));
+                                    .setEntry(Protos.data(new Entry(context.uniqueId(), tuple)))
+                                    .setSteadyUs(context.steadyUs())));
             onDiagnosed.accept(device.getName());
         }
     }
@@ -172,21 +176,21 @@ public final class HealthBag implements Cells.Listener {
         if (device.getOutOfService()) {
             return Fitness.OUT_OF_SERVICE;
         }
-        long nowUs = tenure.steadyUs();
-        DeviceState state = tenure.state().device(device.getName());
+        long nowUs = context.steadyUs();
+        DeviceState state = context.state().device(device.getName());
         if (!state.fits()) {
             return Fitness.MISMATCH;
         }
-        if (tenure.isPaused()) {
+        if (context.isPaused()) {
             return shown;
         }
-        Service service =
-                (Wiring.isWired(device) ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
+        Service service = (WiredSpecs.isWired(device) ? services : radios)
+                .getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
         boolean wasSilent =
                 shown == Fitness.SILENT || (shown == Fitness.OUT_OF_SERVICE && state.isSilentUnderItsMark());
         if (devices.silentSince().containsKey(device.getName())
-                || heartbeats.isOverdue(device)
+                || livenessProbes.isOverdue(device)
                 || (wasSilent && (heardUs == 0 || heardUs < state.diagnosedUs()))) {
             return Fitness.SILENT;
         }

@@ -21,7 +21,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.QueuedTuples;
 import org.rouse.tuples.Entry;
@@ -45,7 +45,7 @@ final class HeldMatches {
 
     private static final QueuedTuples NOTHING = new QueuedTuples(List.of());
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final long id;
     private final Rule rule;
     private QueuedTuples passedOver = NOTHING;
@@ -53,8 +53,8 @@ final class HeldMatches {
     /** Whether a firing has committed since the last was stopped. Until then each new tuple waits too, even between two attempts. */
     private boolean isDraining;
 
-    HeldMatches(Tenure tenure, long id, Rule rule) {
-        this.tenure = tenure;
+    HeldMatches(LeaderContext context, long id, Rule rule) {
+        this.context = context;
         this.id = id;
         this.rule = rule;
     }
@@ -66,7 +66,7 @@ final class HeldMatches {
     /** What its firings tell their branches. */
     @Nullable
     HeldUp forFirings() {
-        HeldUp held = tenure.state().heldUp(id);
+        HeldUp held = context.state().heldUp(id);
         return held == null
                 ? null
                 : held.toBuilder()
@@ -98,7 +98,7 @@ final class HeldMatches {
     /** Tuples that were queued behind the firing go on counting as kept waiting. */
     void committed() {
         isDraining = true;
-        HeldUp held = tenure.state().heldUp(id);
+        HeldUp held = context.state().heldUp(id);
         if (held != null && held.getWaitingCount() + held.getSupersededCount() == 0) {
             log(HeldUp.newBuilder().setRule(id));
         }
@@ -113,7 +113,7 @@ final class HeldMatches {
     /** Forgets the matches that have ended, and settles on what to pass over. These bags hide nothing. */
     void follow(Supplier<Bags> whole) {
         passedOver = NOTHING;
-        HeldUp held = tenure.state().heldUp(id);
+        HeldUp held = context.state().heldUp(id);
         if (held == null) {
             return;
         }
@@ -170,7 +170,7 @@ final class HeldMatches {
     }
 
     private Optional<Long> newestId(String name, Pattern pattern) {
-        IndexedBag bag = tenure.state().shelves().bag(name);
+        IndexedBag bag = context.state().shardBags().bag(name);
         if (bag == null || bag.size() > MOST_SCANNED) {
             return Optional.ofNullable(bag).map(IndexedBag::newest).map(Entry::id);
         }
@@ -186,12 +186,12 @@ final class HeldMatches {
 
     private HeldUp logged() {
         return requireNonNullElse(
-                tenure.state().heldUp(id), HeldUp.newBuilder().setRule(id).build());
+                context.state().heldUp(id), HeldUp.newBuilder().setRule(id).build());
     }
 
     private void log(HeldUp.Builder held) {
         if (!held.build().equals(logged())) {
-            tenure.log().record(Fact.newBuilder().setHeldUp(held));
+            context.log().record(Fact.newBuilder().setHeldUp(held));
         }
     }
 

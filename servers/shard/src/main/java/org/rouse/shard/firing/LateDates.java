@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.Predicate;
+import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.firing.Track.Step;
 import org.rouse.shard.state.Lists;
 
 /**
@@ -19,7 +19,7 @@ final class LateDates {
     private final Predicate<Match> getsAVerdict;
 
     /** A step by which the rule may be met, and which may be dated late. */
-    private record Start(Track track, Step step) {}
+    private record Start(LineHistory track, Step step) {}
 
     /**
      * A time in which the lines may have been met without a break.
@@ -100,7 +100,7 @@ final class LateDates {
             return List.of();
         }
         List<Start> starts = new ArrayList<>();
-        for (Track track : timeline.tracks) {
+        for (LineHistory track : timeline.tracks) {
             for (Step step : track.steps()) {
                 if (step.mayBeLate() && step.atUs() >= fromUs && track.mayHold(step) && !rulesOut(track, step.atUs())) {
                     starts.add(new Start(track, step));
@@ -111,7 +111,7 @@ final class LateDates {
     }
 
     /** Whether the line's bag alone fails the rule at this time. That is a break, whenever it really was. */
-    private boolean rulesOut(Track track, long atUs) {
+    private boolean rulesOut(LineHistory track, long atUs) {
         return !timeline.truth.mayHold(atUs, other -> !other.bag().equals(track.bag()));
     }
 
@@ -127,7 +127,7 @@ final class LateDates {
         Stretch open = null;
         for (long atUs : times) {
             boolean mayHold = mayHold(starts, atUs);
-            List<Track> breakers = timeline.tracks.stream()
+            List<LineHistory> breakers = timeline.tracks.stream()
                     .filter(track -> track.stepsAt(atUs) && rulesOut(track, atUs))
                     .toList();
             long earliestUs = open == null ? atUs : open.earliestUs;
@@ -136,7 +136,7 @@ final class LateDates {
                 open = null;
             }
             if (open == null && mayHold) {
-                for (Track breaker : breakers) {
+                for (LineHistory breaker : breakers) {
                     long backUs = earliestUs(
                             starts, start -> start.track.bag().equals(breaker.bag()) && start.step.atUs() > atUs);
                     earliestUs = Math.max(earliestUs, Math.min(atUs, backUs));
@@ -162,7 +162,7 @@ final class LateDates {
     }
 
     private boolean mayHold(List<Start> starts, long atUs) {
-        List<Track> early = starts.stream()
+        List<LineHistory> early = starts.stream()
                 .filter(start -> start.step.mayPrecede(atUs))
                 .map(Start::track)
                 .toList();

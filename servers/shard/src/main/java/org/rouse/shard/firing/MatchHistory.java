@@ -8,7 +8,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
@@ -23,7 +23,7 @@ import org.rouse.shard.state.Lists;
 final class MatchHistory {
     final MatchTimeline timeline;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final long id;
 
     private final boolean hasAlternatives;
@@ -51,25 +51,25 @@ final class MatchHistory {
     private boolean logsWhole;
 
     MatchHistory(
-            Tenure tenure,
+            LeaderContext context,
             Watermarks watermarks,
             long id,
             Rule rule,
             RulePast past,
             MatchTimeline.Sight sight,
             long startUs) {
-        this.tenure = tenure;
+        this.context = context;
         this.id = id;
 
-        timeline = new MatchTimeline(tenure, watermarks, rule, past, sight, startUs);
-        isInTheLog = tenure.state().pasts().of(id).getLinesCount() > 0;
+        timeline = new MatchTimeline(context, watermarks, rule, past, sight, startUs);
+        isInTheLog = context.state().pasts().of(id).getLinesCount() > 0;
         hasAlternatives = Alternatives.occurIn(rule.when());
         hasNews = past.getLinesCount() == 0;
         settled.addAll(past.getRecordedSteadyUsList());
         firsts.addAll(past.getFirstsSteadyUsList());
         lastCommit = past.hasEnded() ? past.getEnded() : null;
         timeline.observe(sight, false);
-        inherit(past, tenure.state().mark(id));
+        inherit(past, context.state().mark(id));
     }
 
     /** The mark was logged with the steps, so it speaks of the match that stands. */
@@ -233,13 +233,13 @@ final class MatchHistory {
                 ? Lists.any(
                         timeline.tracks,
                         track -> track.wasBlind()
-                                || track.hasAny(Track.Step::isSkipped)
-                                || track.hasAny(Track.Step::mayBeLate))
+                                || track.hasAny(LineHistory.Step::isSkipped)
+                                || track.hasAny(LineHistory.Step::mayBeLate))
                 : !timeline.tracks.isEmpty()) {
             log();
         } else if (isInTheLog) {
             isInTheLog = false;
-            tenure.log()
+            context.log()
                     .recordLazily(Fact.newBuilder()
                             .setLookedBack(RulePast.newBuilder().setRule(id)));
         }
@@ -265,7 +265,7 @@ final class MatchHistory {
     }
 
     private void log() {
-        boolean isVersion4 = tenure.clusterVersion() >= 4;
+        boolean isVersion4 = context.clusterVersion() >= 4;
         RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
         timeline.tracks.forEach(
                 track -> news.addLines(track.takeNews(logsWhole || !isInTheLog, isVersion4 && hasAlternatives)));
@@ -286,7 +286,7 @@ final class MatchHistory {
                 news.setHeadBeganWallUs(crossedWallUs);
             }
         }
-        tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
+        context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }
 
     private static boolean isIn(NavigableSet<Long> times, Match match) {

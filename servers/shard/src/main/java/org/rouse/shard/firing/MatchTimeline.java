@@ -19,9 +19,9 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.firing.Takeovers.Takeover;
-import org.rouse.shard.firing.Track.Step;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.firing.AmbiguousMatches.Takeover;
+import org.rouse.shard.firing.LineHistory.Step;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -42,18 +42,18 @@ final class MatchTimeline {
     /** More than twice what a device can keep. */
     private static final int MOST_NEEDED_STEPS = 512;
 
-    final List<Track> tracks = new ArrayList<>(0);
+    final List<LineHistory> tracks = new ArrayList<>(0);
     final WhenTruth truth;
     final boolean isOnOneBag;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Watermarks watermarks;
     private final List<Match> matches = new ArrayList<>(2);
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
     private final NavigableSet<Long> cuts = new TreeSet<>();
 
-    /** For each step that had to be put after a guessed one, its own time. That is {@link Track#EVER_US} if nobody knows it. */
+    /** For each step that had to be put after a guessed one, its own time. That is {@link LineHistory#EVER_US} if nobody knows it. */
     private final NavigableMap<Long, Long> ownTimesUs = new TreeMap<>();
 
     /** No match is known from before this time. */
@@ -99,8 +99,8 @@ final class MatchTimeline {
             Matcher.@Nullable Solution match) {}
 
     /** @param startUs when the first steps are taken to have happened, if the log has none */
-    MatchTimeline(Tenure tenure, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
-        this.tenure = tenure;
+    MatchTimeline(LeaderContext context, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
+        this.context = context;
         this.watermarks = watermarks;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
@@ -108,14 +108,14 @@ final class MatchTimeline {
                 .toList();
         Map<String, List<Line.Seek>> byBag = seeks.stream().collect(Collectors.groupingBy(Line.Seek::bag));
         if (!rule.dwell().isZero() || seeks.stream().anyMatch(watermarks::mayComeLate)) {
-            seeks.forEach(
-                    line -> tracks.add(new Track(tenure, watermarks, line, requireNonNull(byBag.get(line.bag())))));
+            seeks.forEach(line ->
+                    tracks.add(new LineHistory(context, watermarks, line, requireNonNull(byBag.get(line.bag())))));
         }
         isOnOneBag = byBag.size() == 1;
         truth = new WhenTruth(rule.when(), tracks);
-        horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? Track.EVER_US : startUs;
+        horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? LineHistory.EVER_US : startUs;
         for (int index = 0; index < tracks.size(); index++) {
-            Track track = tracks.get(index);
+            LineHistory track = tracks.get(index);
             if (past.getLinesCount() > 0) {
                 track.resume(past.getLines(index));
             } else {
@@ -124,7 +124,7 @@ final class MatchTimeline {
         }
         findHorizon();
         newestUs = truth.times(horizonUs, OPEN).last();
-        headBeganUs = horizonUs == Track.EVER_US ? tenure.steadyUs() : horizonUs;
+        headBeganUs = horizonUs == LineHistory.EVER_US ? context.steadyUs() : horizonUs;
         if (past.getLinesCount() > 0 && !tracks.isEmpty()) {
             cuts.addAll(past.getCutsSteadyUsList());
             derive(horizonUs);
@@ -139,23 +139,24 @@ final class MatchTimeline {
      */
     void beginWith(Takeover takeover, MatchTimeline old) {
         for (int index = 0; index < tracks.size(); index++) {
-            Track was = old.tracks.get(index);
+            LineHistory was = old.tracks.get(index);
             Step before = was.at(takeover.atUs() - 1);
             boolean carried = takeover.carriers().contains(was);
-            List<Step> steps = new ArrayList<>(List.of(before.dated(Track.EVER_US, false)));
-            if (carried || (was.equals(takeover.joiner()) && takeover.before() == Track.Watch.BLIND)) {
-                steps.add(new Step(Track.EVER_US + 1, before.tuples(), before.isCrowded(), false, Track.Watch.BLIND));
+            List<Step> steps = new ArrayList<>(List.of(before.dated(LineHistory.EVER_US, false)));
+            if (carried || (was.equals(takeover.joiner()) && takeover.before() == LineHistory.Watch.BLIND)) {
+                steps.add(new Step(
+                        LineHistory.EVER_US + 1, before.tuples(), before.isCrowded(), false, LineHistory.Watch.BLIND));
             }
             if (!carried && was.stepsAt(takeover.atUs())) {
-                steps.add(was.at(takeover.atUs()).dated(Track.EVER_US + 2, false));
+                steps.add(was.at(takeover.atUs()).dated(LineHistory.EVER_US + 2, false));
             }
             if (carried || was.last().atUs() > takeover.atUs()) {
-                steps.add(was.last().dated(Track.EVER_US + 3, false));
+                steps.add(was.last().dated(LineHistory.EVER_US + 3, false));
             }
             tracks.get(index).beginAgain(steps);
         }
         newestUs = truth.times(horizonUs, OPEN).last();
-        headBeganUs = tenure.steadyUs();
+        headBeganUs = context.steadyUs();
     }
 
     static List<Effect.Take> eventsIn(List<Effect> effects) {
@@ -210,7 +211,7 @@ final class MatchTimeline {
     long unsqueezedUs(Match match) {
         Long fromUs = ownTimesUs.get(match.beginUs);
         long untilUs = ownTimesUs.getOrDefault(match.endUs, match.endUs);
-        return fromUs == null ? 0 : (untilUs == Track.EVER_US ? match.endUs : untilUs) - fromUs;
+        return fromUs == null ? 0 : (untilUs == LineHistory.EVER_US ? match.endUs : untilUs) - fromUs;
     }
 
     void headBeganAt(long atUs) {
@@ -218,9 +219,9 @@ final class MatchTimeline {
     }
 
     /** The newest step of these lines within the current match. Each one's vote vouches for all the time since its own. */
-    long newestStepUs(Match current, Predicate<Track> lines) {
+    long newestStepUs(Match current, Predicate<LineHistory> lines) {
         long atUs = current.beginUs;
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             atUs = lines.test(track) ? Math.max(atUs, track.last().atUs()) : atUs;
         }
         return atUs;
@@ -230,7 +231,7 @@ final class MatchTimeline {
     boolean isBlurred(long fromUs, long untilUs) {
         boolean isRough = false;
         boolean isGuessed = false;
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             if (track.stepsAt(fromUs) && track.stepsAt(untilUs)) {
                 return false;
             }
@@ -243,7 +244,7 @@ final class MatchTimeline {
     }
 
     long blurUs(long atUs) {
-        return BLUR_US + Math.max(0, tenure.steadyUs() - atUs) / 50;
+        return BLUR_US + Math.max(0, context.steadyUs() - atUs) / 50;
     }
 
     /**
@@ -256,7 +257,7 @@ final class MatchTimeline {
         if (tracks.isEmpty() && !isSpent && agreesWith(sight)) {
             return null;
         }
-        long nowUs = Math.max(tenure.steadyUs(), newestUs + 1);
+        long nowUs = Math.max(context.steadyUs(), newestUs + 1);
         Long breakUs = revealBreak(sight);
         Long skippedUs = addSummaries(sight);
         if (skippedUs != null) {
@@ -319,14 +320,14 @@ final class MatchTimeline {
     }
 
     private void forgetSteps(long neededUs) {
-        long atUs = tenure.steadyUs();
-        for (Track track : tracks) {
+        long atUs = context.steadyUs();
+        for (LineHistory track : tracks) {
             atUs = Math.min(atUs, track.watermarkUs());
         }
         atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
         atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
         long earliestUs = neededUs < atUs ? earliestUs(horizonUs) : OPEN;
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             track.forgetBefore(atUs);
             if (earliestUs < atUs) {
                 track.reachBackTo(earliestUs);
@@ -337,7 +338,7 @@ final class MatchTimeline {
     /** The earliest time of the steps from this one on that may be dated late, or {@link Long#MAX_VALUE} if none may. */
     long earliestUs(long fromUs) {
         long earliestUs = OPEN;
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             List<Step> steps = track.steps();
             for (int index = steps.size() - 1; index >= 0 && steps.get(index).atUs() >= fromUs; index--) {
                 if (steps.get(index).mayBeLate()) {
@@ -350,8 +351,8 @@ final class MatchTimeline {
 
     /** The time before which all must go, to keep to so many steps of a line and so many matches. */
     private long crowdedUs(int most) {
-        long atUs = matches.size() > most ? matches.get(matches.size() - most).beginUs : Track.EVER_US;
-        for (Track track : tracks) {
+        long atUs = matches.size() > most ? matches.get(matches.size() - most).beginUs : LineHistory.EVER_US;
+        for (LineHistory track : tracks) {
             int surplus = track.steps().size() - most;
             atUs = surplus > 0 ? Math.max(atUs, track.steps().get(surplus).atUs()) : atUs;
         }
@@ -359,7 +360,7 @@ final class MatchTimeline {
     }
 
     private void findHorizon() {
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             horizonUs = Math.max(horizonUs, track.steps().get(0).atUs());
         }
     }
@@ -367,10 +368,10 @@ final class MatchTimeline {
     /** The changes of one fact share a time, so that no state between them is ever seen. */
     private @Nullable Long addSteps(Sight sight, long nowUs) {
         Long changedUs = sight.changedUs;
-        long atUs = changedUs != null && changedUs < tenure.steadyUs() ? changedUs : nowUs;
-        Map<Track, Step> news = new LinkedHashMap<>(0);
+        long atUs = changedUs != null && changedUs < context.steadyUs() ? changedUs : nowUs;
+        Map<LineHistory, Step> news = new LinkedHashMap<>(0);
         boolean followsAGuess = false;
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             Step seen = track.look(sight.bags, sight.match);
             Step last = track.last();
             if (track.followGap(atUs) || track.isNews(seen)) {
@@ -383,15 +384,15 @@ final class MatchTimeline {
             return null;
         }
         boolean isGuess = changedUs != null
-                && tenure.plan().devices().containsKey(sight.changed)
-                && tenure.state().device(sight.changed).isLooselyDated();
+                && context.plan().devices().containsKey(sight.changed)
+                && context.state().device(sight.changed).isLooselyDated();
         if (changedUs != null && changedUs < atUs && followsAGuess && !isGuess) {
             ownTimesUs.put(atUs, changedUs);
-        } else if (changedUs != null && changedUs >= tenure.steadyUs() && isGuess) {
+        } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {
             // A guess reaches the present only if the steady clock has missed some time.
-            ownTimesUs.put(atUs, Track.EVER_US);
+            ownTimesUs.put(atUs, LineHistory.EVER_US);
         }
-        for (Map.Entry<Track, Step> step : news.entrySet()) {
+        for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
             step.getKey().add(step.getValue().dated(atUs, isGuess).lateBy(lateByUs(sight)));
         }
         return atUs;
@@ -403,16 +404,16 @@ final class MatchTimeline {
 
     /** Puts the readings that a sample has replaced before it. */
     private @Nullable Long addSummaries(Sight sight) {
-        Map<Track, Step> news = new LinkedHashMap<>(0);
-        long atUs = Track.EVER_US;
-        for (Track track : tracks) {
+        Map<LineHistory, Step> news = new LinkedHashMap<>(0);
+        long atUs = LineHistory.EVER_US;
+        for (LineHistory track : tracks) {
             Step step = track.takeSummary();
             if (step != null) {
                 news.put(track, step);
                 atUs = Math.max(atUs, Math.max(step.atUs(), track.last().atUs() + 1));
             }
         }
-        for (Map.Entry<Track, Step> step : news.entrySet()) {
+        for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
             step.getKey()
                     .add(new Step(
                             atUs,
@@ -432,13 +433,13 @@ final class MatchTimeline {
                 || sight.awaited.stream().noneMatch(write -> write.bag().equals(sight.changed))) {
             return null;
         }
-        for (List<Track> group : truth.groups()) {
-            Track track = group.size() == 1 ? group.get(0) : null;
+        for (List<LineHistory> group : truth.groups()) {
+            LineHistory track = group.size() == 1 ? group.get(0) : null;
             if (track != null
                     && track.bag().equals(sight.changed)
                     && track.last().atUs() < untilUs - 1) {
                 Step before = track.last();
-                Step beneath = track.look(tenure.state().shelves(), sight.match);
+                Step beneath = track.look(context.state().shardBags(), sight.match);
                 if (track.mayHold(before)
                         && !track.mayHold(beneath)
                         && track.mayHold(track.look(sight.bags, sight.match))) {

@@ -2,10 +2,10 @@ package org.rouse.shard.firing;
 
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
+import org.rouse.shard.firing.AmbiguousMatches.Takeover;
+import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.firing.Takeovers.Takeover;
-import org.rouse.shard.firing.Track.Step;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 
@@ -20,13 +20,13 @@ final class MatchTimer {
     private boolean isInherited = true;
 
     /** The timer began again at this time, for a cause that the steps do not show: a pause, or something that they have forgotten. */
-    private long floorUs = Track.EVER_US;
+    private long floorUs = LineHistory.EVER_US;
 
-    private long lastSinceUs = Track.EVER_US;
-    private long lastObservedUs = Track.EVER_US;
+    private long lastSinceUs = LineHistory.EVER_US;
+    private long lastObservedUs = LineHistory.EVER_US;
     private int restarts;
-    private long datedUs = Track.EVER_US;
-    private long latestUs = Track.EVER_US;
+    private long datedUs = LineHistory.EVER_US;
+    private long latestUs = LineHistory.EVER_US;
 
     MatchTimer(Trigger trigger) {
         this.trigger = trigger;
@@ -35,7 +35,7 @@ final class MatchTimer {
     /** @param takeover the newest that nobody has vouched for, if it counts */
     long sinceUs(DerivedMatches derived, Match match, @Nullable Takeover takeover) {
         MatchTimeline timeline = derived.timeline;
-        long sinceUs = Math.max(timeline.beganUs(match), takeover == null ? Track.EVER_US : takeover.atUs());
+        long sinceUs = Math.max(timeline.beganUs(match), takeover == null ? LineHistory.EVER_US : takeover.atUs());
         if (trigger.dwellUs() == 0) {
             return sinceUs;
         }
@@ -43,7 +43,7 @@ final class MatchTimer {
         countRestart(observedUs);
         sinceUs = Math.max(sinceUs, observedUs);
         sinceUs = latestUs(timeline, sinceUs);
-        Mark mark = trigger.tenure.state().mark(trigger.id);
+        Mark mark = trigger.context.state().mark(trigger.id);
         if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
             floorUs = mark.getSinceSteadyUs();
         } else if (lastSinceUs <= timeline.horizonUs() && timeline.isHead(match)) {
@@ -55,13 +55,13 @@ final class MatchTimer {
     }
 
     boolean isNearlyDue(DerivedMatches derived, Match match) {
-        return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.tenure.steadyUs() < NEARLY_DUE_US;
+        return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.context.steadyUs() < NEARLY_DUE_US;
     }
 
     /** Shows the log a match that has yet to fire. Only one with a timer needs a mark. */
     void mark(long beganUs, long sinceUs) {
-        Tenure tenure = trigger.tenure;
-        Mark mark = tenure.state().mark(trigger.id);
+        LeaderContext context = trigger.context;
+        Mark mark = context.state().mark(trigger.id);
         if (trigger.dwellUs() == 0) {
             clear();
             return;
@@ -76,16 +76,16 @@ final class MatchTimer {
                         .setRule(trigger.id)
                         .setMatching(true)
                         .setBeganSteadyUs(beganUs)
-                        .setBeganWallUs(tenure.wallUs(beganUs));
-        tenure.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));
+                        .setBeganWallUs(context.wallUs(beganUs));
+        context.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));
     }
 
     /** Shows the log that no timer runs and no match has fired. */
     void clear() {
         isInherited = false;
         restarts = 0;
-        if (trigger.tenure.state().mark(trigger.id) != null) {
-            trigger.tenure
+        if (trigger.context.state().mark(trigger.id) != null) {
+            trigger.context
                     .log()
                     .record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));
         }
@@ -96,9 +96,9 @@ final class MatchTimer {
         if (sinceUs != datedUs) {
             datedUs = sinceUs;
             latestUs = sinceUs;
-            for (Track track : timeline.tracks) {
+            for (LineHistory track : timeline.tracks) {
                 long atMostUs = sinceUs + trigger.firings.watermarks.earlyByUs(track.bag());
-                latestUs = Math.max(latestUs, Math.min(atMostUs, trigger.tenure.steadyUs()));
+                latestUs = Math.max(latestUs, Math.min(atMostUs, trigger.context.steadyUs()));
             }
         }
         return latestUs;
@@ -107,16 +107,16 @@ final class MatchTimer {
     /** The end of the last time in which the match rested on a line that nobody watched. */
     private static long observedSinceUs(MatchTimeline timeline, Match match) {
         if (timeline.tracks.stream().noneMatch(track -> track.hasAny(Step::isUnobserved))) {
-            return Track.EVER_US;
+            return LineHistory.EVER_US;
         }
-        long sinceUs = Track.EVER_US;
+        long sinceUs = LineHistory.EVER_US;
         for (long atUs : timeline.truth.times(match.beginUs(), match.endUs()).descendingSet()) {
             if (!timeline.truth.holds(atUs, track -> track.at(atUs).isUnobserved())) {
                 return sinceUs;
             }
             sinceUs = atUs;
         }
-        return Track.EVER_US;
+        return LineHistory.EVER_US;
     }
 
     private void countRestart(long observedUs) {

@@ -20,8 +20,8 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.firing.Takeovers.Takeover;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -71,11 +71,11 @@ final class MatchTrigger extends Trigger {
 
     @Override
     void follow(DerivedMatches derived, Matcher.@Nullable Solution solution) {
-        Long restingUs = tenure.state().restingSinceUs(id);
+        Long restingUs = context.state().restingSinceUs(id);
         if (isUndated(restingUs)) {
             dateRest();
         } else if (restingUs != null) {
-            tenure.log().keepTimeUntil(restingUs + rule.rest().toNanos() / 1000);
+            context.log().keepTimeUntil(restingUs + rule.rest().toNanos() / 1000);
         }
         stopWaiting();
         Match match = derived.timeline.current();
@@ -85,22 +85,22 @@ final class MatchTrigger extends Trigger {
             return;
         }
         Mark commit = commitIn(derived, match);
-        boolean begins = commit == null && owed == null && tenure.state().mark(id) == null;
+        boolean begins = commit == null && owed == null && context.state().mark(id) == null;
         if (begins && repeats.holdsBack(solution, clockTurned)) {
             derived.history.settle(match.beginUs());
             return;
         }
-        Takeover takeover = derived.takeovers.lasting(match, commit);
+        Takeover takeover = derived.ambiguousMatches.lasting(match, commit);
         boolean isAsking = takeover != null
                 && (commit != null || dwellUs() > 0)
                 && derived.inquiries.awaitsCarrier(takeover, commit == null && timer.isNearlyDue(derived, match));
         choice.passOver(
                 takeover == null || isAsking || (commit == null && dwellUs() == 0)
                         ? List.of()
-                        : takeover.carriers().stream().map(Track::bag).toList());
+                        : takeover.carriers().stream().map(LineHistory::bag).toList());
         TupleData signature = pin(commit, solution);
         if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
-            commit = fired(tenure.steadyUs(), match.beginUs(), signature).build();
+            commit = fired(context.steadyUs(), match.beginUs(), signature).build();
             derived.history.served(commit);
         }
         if (commit == null) {
@@ -109,7 +109,7 @@ final class MatchTrigger extends Trigger {
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
         } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
             // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
-            if (tenure.steadyUs() - (changedUs != null ? changedUs : tenure.steadyUs()) < MatchTimeline.BLUR_US) {
+            if (context.steadyUs() - (changedUs != null ? changedUs : context.steadyUs()) < MatchTimeline.BLUR_US) {
                 outgrow(derived.history, commit);
             }
             timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
@@ -118,7 +118,7 @@ final class MatchTrigger extends Trigger {
                     match,
                     new Due(
                             commit.getSinceSteadyUs(),
-                            takeover == null || firing != null ? Track.EVER_US : takeover.atUs() + dwellUs(),
+                            takeover == null || firing != null ? LineHistory.EVER_US : takeover.atUs() + dwellUs(),
                             signature,
                             false),
                     List.of());
@@ -129,7 +129,7 @@ final class MatchTrigger extends Trigger {
             rest(commit);
             long leftUs = takeover == null
                     ? 0
-                    : takeover.atUs() + Math.max(dwellUs(), MatchTimeline.BLUR_US) - tenure.steadyUs();
+                    : takeover.atUs() + Math.max(dwellUs(), MatchTimeline.BLUR_US) - context.steadyUs();
             if (leftUs > 0) {
                 waitFor(leftUs);
             }
@@ -147,7 +147,7 @@ final class MatchTrigger extends Trigger {
     /** The last commit, if it is this match's. A break that the bags never showed counts only if it is longer than the error of its times. */
     private @Nullable Mark commitIn(DerivedMatches derived, Match match) {
         Mark last = derived.history.lastCommit();
-        Mark shown = tenure.state().mark(id);
+        Mark shown = context.state().mark(id);
         if (last == null || match.contains(last.getFiredSteadyUs()) || shown == null || !shown.getFired()) {
             return derived.history.commitIn(match);
         }
@@ -204,11 +204,11 @@ final class MatchTrigger extends Trigger {
     private void rest(Mark commit) {
         outgrown = null;
         standDown("a late reading showed that its match had fired already");
-        Mark shown = tenure.state().mark(id);
+        Mark shown = context.state().mark(id);
         if (shown == null || !shown.getFired()) {
-            tenure.log().record(Fact.newBuilder().setMarked(commit));
+            context.log().record(Fact.newBuilder().setMarked(commit));
         }
-        pace.cameToRest();
+        firingBackoff.cameToRest();
     }
 
     private void endMatch(DerivedMatches derived) {
@@ -225,9 +225,9 @@ final class MatchTrigger extends Trigger {
         outgrown = null;
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (inputs.gone.isEmpty()) {
-            pace.matchEnded();
+            firingBackoff.matchEnded();
         }
-        if (!clockTurned && !tenure.isPaused()) {
+        if (!clockTurned && !context.isPaused()) {
             repeats.followOtherLines();
         }
     }
@@ -240,7 +240,7 @@ final class MatchTrigger extends Trigger {
 
     /** Waits out {@code when for}, the readings that may show the match to have fired, and {@code at most every}. */
     private void fireWhenDue(DerivedMatches derived, Match match, Due due, List<String> carriers) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match.beginUs()) : List.of();
         boolean awaitsBridge = !bridges.isEmpty() && derived.inquiries.awaitsBridge(match.beginUs(), bridges);
         if (dwellUs() > 0 && due.atUs > nowUs) {
@@ -251,7 +251,7 @@ final class MatchTrigger extends Trigger {
         long fromUs = Math.max(
                 match.beginUs(), due.isFirst ? due.sinceUs : derived.timeline.newestStepUs(match, track -> true));
         owe(derived, match, due.isFirst && carriers.isEmpty() ? match.beginUs() : fromUs);
-        Long restingUs = tenure.state().restingSinceUs(id);
+        Long restingUs = context.state().restingSinceUs(id);
         if (firing != null || awaitsBridge || isUndated(restingUs)) {
             return;
         }
@@ -266,7 +266,7 @@ final class MatchTrigger extends Trigger {
     }
 
     private void start(Mark.Builder mark) {
-        long since = sinceWallUs != null ? sinceWallUs : tenure.loop().wallUs();
+        long since = sinceWallUs != null ? sinceWallUs : context.loop().wallUs();
         sinceWallUs = since;
         // Taking a tuple ends the match, whatever else may fit.
         Decided.Builder cause = Decided.newBuilder().setMark(mark.setMatching(taken.isEmpty()));
@@ -279,7 +279,7 @@ final class MatchTrigger extends Trigger {
         Mark last = derived.history.lastCommit();
         return last == null || last.getFiredSteadyUs() >= untilUs
                 ? List.of()
-                : derived.takeovers.mayHaveBridged(last.getFiredSteadyUs(), untilUs);
+                : derived.ambiguousMatches.mayHaveBridged(last.getFiredSteadyUs(), untilUs);
     }
 
     private Mark.Builder fired(long sinceUs, long atUs, TupleData signature) {
@@ -312,7 +312,7 @@ final class MatchTrigger extends Trigger {
             return commit;
         }
         commit.setDetail("it may be a repeat: " + FailureLog.wentUnheard(unheard));
-        return tenure.clusterVersion() >= 4 ? commit.setMayBeRepeat(true).addAllUnheard(unheard) : commit;
+        return context.clusterVersion() >= 4 ? commit.setMayBeRepeat(true).addAllUnheard(unheard) : commit;
     }
 
     @Override
@@ -321,14 +321,14 @@ final class MatchTrigger extends Trigger {
         account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             sinceWallUs = null;
-            Mark mark = tenure.state().mark(id);
+            Mark mark = context.state().mark(id);
             if (mark != null) {
                 history().committed(mark, isFirst);
             }
         } else if (decision != null && decision.getReason() == Reason.SUPERSEDED && taken.isEmpty()) {
             Mark mark =
                     withValues(Decided.newBuilder().setMark(started), pinned).getMark();
-            tenure.log().record(Fact.newBuilder().setMarked(mark));
+            context.log().record(Fact.newBuilder().setMarked(mark));
             history().served(mark);
             firings.failures.cannotAct(rule, decision.getDetail());
             dropOwed();
@@ -341,8 +341,9 @@ final class MatchTrigger extends Trigger {
     public Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
         MatchTimeline timeline = history().timeline;
         Match current = timeline.current();
-        long vouchedUs =
-                current == null ? Track.EVER_US : timeline.newestStepUs(current, track -> choice.reads(track.line));
+        long vouchedUs = current == null
+                ? LineHistory.EVER_US
+                : timeline.newestStepUs(current, track -> choice.reads(track.line));
         cause.getMarkBuilder()
                 .setFiredSteadyUs(Math.max(vouchedUs, cause.getMark().getFiredSteadyUs()));
         if (!values.isEmpty()) {
@@ -371,11 +372,11 @@ final class MatchTrigger extends Trigger {
     private void dateRest() {
         if (!dating) {
             dating = true;
-            tenure.log().afterCommit(() -> {
+            context.log().afterCommit(() -> {
                 dating = false;
                 if (!isRetired()) {
-                    Rest.Builder rest = Rest.newBuilder().setRule(id).setSinceSteadyUs(tenure.steadyUs());
-                    tenure.log().recordLazily(Fact.newBuilder().setRested(rest));
+                    Rest.Builder rest = Rest.newBuilder().setRule(id).setSinceSteadyUs(context.steadyUs());
+                    context.log().recordLazily(Fact.newBuilder().setRested(rest));
                     firings.review(this);
                 }
             });
@@ -392,7 +393,7 @@ final class MatchTrigger extends Trigger {
 
     private void waitFor(long us) {
         stopWaiting();
-        waking = tenure.agenda().after(us, () -> firings.review(this));
+        waking = context.agenda().after(us, () -> firings.review(this));
     }
 
     private void stopWaiting() {

@@ -8,7 +8,7 @@ import org.rouse.platform.Loop;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 
 /**
  * A match that is due to fire and has not committed. A {@code safety} rule calls a person if it is held up. So does any rule whose
@@ -38,20 +38,20 @@ final class OwedFiring {
 
     final List<Effect.Take> events;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final FailureLog failures;
     private final Rule rule;
     private Stage stage = Stage.UNTRIED;
     private @Nullable Decision lastAbort;
     private Loop.@Nullable Timer watch;
 
-    OwedFiring(Tenure tenure, FailureLog failures, Rule rule, long matchUs, List<Effect.Take> events) {
-        this.tenure = tenure;
+    OwedFiring(LeaderContext context, FailureLog failures, Rule rule, long matchUs, List<Effect.Take> events) {
+        this.context = context;
         this.failures = failures;
         this.rule = rule;
         this.matchUs = matchUs;
         this.events = events;
-        sinceUs = tenure.steadyUs();
+        sinceUs = context.steadyUs();
     }
 
     void tried() {
@@ -73,7 +73,7 @@ final class OwedFiring {
     /** @param holdup what keeps it from getting on, or null while that is nothing to call a person for */
     void watch(Supplier<@Nullable String> holdup) {
         if (watch == null && failures.callsAPerson(rule)) {
-            watch = tenure.agenda().after(BLOCKED_AFTER_US, () -> look(holdup));
+            watch = context.agenda().after(BLOCKED_AFTER_US, () -> look(holdup));
         }
     }
 
@@ -87,13 +87,13 @@ final class OwedFiring {
         boolean isSafety = rule.priority() == Priority.SAFETY;
         String cause = isSafety && lastAbort != null ? lastAbort.getBag() + ": " + lastAbort.getDetail() : holdup.get();
         if (isSafety
-                && tenure.isPaused()
-                && events.stream().anyMatch(event -> tenure.plan().owns(event.bag()))) {
+                && context.isPaused()
+                && events.stream().anyMatch(event -> context.plan().owns(event.bag()))) {
             failures.cannotAct(rule, "its building was paused, which drops its event");
         } else if (cause != null) {
             failures.alarm("blocked", rule, FailureLog.subject(rule) + " is due and cannot commit (" + cause + ")");
         } else {
-            watch = tenure.agenda().after(LOOK_AGAIN_US, () -> look(holdup));
+            watch = context.agenda().after(LOOK_AGAIN_US, () -> look(holdup));
         }
     }
 }

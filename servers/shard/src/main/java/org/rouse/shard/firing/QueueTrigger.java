@@ -72,12 +72,12 @@ final class QueueTrigger extends Trigger {
             // Until the copy shows a commit, it lacks what that put too, which may be the next match.
             if (bound == 0 && inputs.gone.isEmpty()) {
                 retriedSinceWallUs = null;
-                pace.matchEnded();
+                firingBackoff.matchEnded();
             }
         } else if (bound == underWay.size() && bound < room && mayFire()) {
             long sinceUs = bound == 0 && retriedSinceWallUs != null
                     ? retriedSinceWallUs
-                    : tenure.loop().wallUs();
+                    : context.loop().wallUs();
             retriedSinceWallUs = bound == 0 ? Long.valueOf(sinceUs) : retriedSinceWallUs;
             underWay.add(fire(Map.of(), sinceUs, Decided.newBuilder(), bound == 0 ? null : underWay.get(bound - 1)));
         }
@@ -95,8 +95,8 @@ final class QueueTrigger extends Trigger {
     }
 
     private boolean hasExpired(Effect.Take event) {
-        return tenure.plan().devices().containsKey(event.bag())
-                && tenure.state().device(event.bag()).lastExpired()
+        return context.plan().devices().containsKey(event.bag())
+                && context.state().device(event.bag()).lastExpired()
                         == event.entry().id();
     }
 

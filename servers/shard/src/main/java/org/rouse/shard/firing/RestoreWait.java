@@ -6,9 +6,9 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Mark;
-import org.rouse.shard.state.Unjudged;
+import org.rouse.shard.state.UnknownHealth;
 
 /**
  * Keeps from a rule's timeline what its bags show only because a restore is not over: a store that is half loaded, another building's bags before
@@ -25,7 +25,7 @@ final class RestoreWait {
     private static final String WHY = "a device whose health it reads has yet to be judged since a restore";
 
     private final Trigger trigger;
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final List<Line> onHealth;
     private int changesSeen;
     private @Nullable OwedFiring held;
@@ -36,9 +36,9 @@ final class RestoreWait {
     /** When the held match has lasted its time in the room, if its beginning is known. */
     private long dueUs;
 
-    RestoreWait(Trigger trigger, Tenure tenure, List<Line> when) {
+    RestoreWait(Trigger trigger, LeaderContext context, List<Line> when) {
         this.trigger = trigger;
-        this.tenure = tenure;
+        this.context = context;
         onHealth = when.stream()
                 .filter(line -> line instanceof Line.Seek seek && Names.isHealth(seek.bag()))
                 .toList();
@@ -48,16 +48,16 @@ final class RestoreWait {
     boolean holdsBack(boolean matches) {
         boolean hasChanged = changesSeen != trigger.changes;
         changesSeen = trigger.changes;
-        if (onHealth.isEmpty() && !tenure.isPaused()) {
+        if (onHealth.isEmpty() && !context.isPaused()) {
             return false;
         }
-        if (tenure.state().epoch().isHalfRestored()) {
+        if (context.state().epoch().isHalfRestored()) {
             return true;
         }
-        Mark mark = tenure.state().mark(trigger.id);
+        Mark mark = context.state().mark(trigger.id);
         boolean hasFired = mark != null && mark.getFired();
         // In a pause, another building's bags may change only because they are being loaded.
-        boolean isNews = hasChanged && (!tenure.isPaused() || tenure.plan().owns(trigger.changed));
+        boolean isNews = hasChanged && (!context.isPaused() || context.plan().owns(trigger.changed));
         return awaitsHealth(matches, hasFired, isNews && !Names.isHealth(trigger.changed))
                 || (!isNews && awaitsOtherLoads(hasFired && !matches));
     }
@@ -76,22 +76,22 @@ final class RestoreWait {
 
     /** A load that is very late must not fire a rule twice, so it ends no match that has fired. */
     private boolean awaitsOtherLoads(boolean endsAFiredMatch) {
-        Pause pause = tenure.state().epoch().pause();
+        Pause pause = context.state().epoch().pause();
         if (pause == null
                 || !pause.hasLoadedSteadyUs()
-                || trigger.watched.stream().allMatch(tenure.plan()::owns)) {
+                || trigger.watched.stream().allMatch(context.plan()::owns)) {
             return false;
         }
-        long leftUs = pause.getLoadedSteadyUs() + OTHERS_LOAD_WITHIN_US - tenure.steadyUs();
+        long leftUs = pause.getLoadedSteadyUs() + OTHERS_LOAD_WITHIN_US - context.steadyUs();
         if (leftUs > 0 && loading == null) {
-            loading = tenure.agenda().after(leftUs, () -> trigger.firings.review(trigger));
+            loading = context.agenda().after(leftUs, () -> trigger.firings.review(trigger));
         }
         return leftUs > 0 || endsAFiredMatch;
     }
 
     private boolean awaitsHealth(boolean matches, boolean hasFired, boolean isNews) {
         List<Line> clouded = onHealth.stream()
-                .filter(line -> Unjudged.clouds(tenure.state(), line))
+                .filter(line -> UnknownHealth.clouds(context.state(), line))
                 .toList();
         if (matches && clouded.stream().anyMatch(line -> line.is(Line.Verb.NONE))) {
             if (held == null && !hasFired) {
@@ -107,7 +107,7 @@ final class RestoreWait {
     }
 
     private void hold(boolean isNews) {
-        OwedFiring owed = new OwedFiring(tenure, trigger.firings.failures, trigger.rule, happenedUs(), List.of());
+        OwedFiring owed = new OwedFiring(context, trigger.firings.failures, trigger.rule, happenedUs(), List.of());
         held = owed;
         Runnable watch = () -> {
             isWatched = true;
@@ -115,12 +115,12 @@ final class RestoreWait {
         };
         long dwellUs = trigger.dwellUs();
         dueUs = isNews ? happenedUs() + dwellUs : Long.MAX_VALUE;
-        if (isNews || !tenure.isPaused()) {
-            patience = tenure.agenda().after(isNews ? dwellUs : dwellUs + MOST_DEVICES_JOIN_WITHIN_US, watch);
+        if (isNews || !context.isPaused()) {
+            patience = context.agenda().after(isNews ? dwellUs : dwellUs + MOST_DEVICES_JOIN_WITHIN_US, watch);
         }
     }
 
     private long happenedUs() {
-        return trigger.changedUs != null ? trigger.changedUs : tenure.steadyUs();
+        return trigger.changedUs != null ? trigger.changedUs : context.steadyUs();
     }
 }

@@ -5,8 +5,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
-import org.rouse.shard.firing.Track.Step;
 
 /** Puts on record, once for each, the summaries that may hide a match. One in whose time the rule's other lines ruled that out gets no record. */
 final class SkippedTimes {
@@ -23,7 +23,7 @@ final class SkippedTimes {
     /** Gives the time from which the steps are still needed. Another line's late step can bring a record at any later call. */
     long judge() {
         long neededUs = Long.MAX_VALUE;
-        for (Track track : timeline.tracks) {
+        for (LineHistory track : timeline.tracks) {
             List<Step> steps = track.steps();
             for (int index = 0; index < steps.size() - 1; index++) {
                 long fromUs = steps.get(index).atUs();
@@ -37,7 +37,7 @@ final class SkippedTimes {
     }
 
     /** A match on either side may have reached into the skipped time, and so have lasted long enough for its timer. False while that may yet turn out. */
-    private boolean judge(Track track, long fromUs, long untilUs) {
+    private boolean judge(LineHistory track, long fromUs, long untilUs) {
         if (untilUs <= timeline.horizonUs() || history.settledWithin(untilUs - 1, untilUs) != null) {
             return true;
         }
@@ -66,7 +66,7 @@ final class SkippedTimes {
         NavigableSet<Long> times = timeline.truth.times(fromUs, untilUs);
         long lastedUs = headStartUs;
         for (long atUs : times) {
-            Predicate<Track> isUnknown = track -> track.at(atUs).isSkipped() || track.isForgottenAt(atUs);
+            Predicate<LineHistory> isUnknown = track -> track.at(atUs).isSkipped() || track.isForgottenAt(atUs);
             if (timeline.truth.mayHold(atUs, isUnknown)) {
                 lastedUs += Objects.requireNonNullElse(times.higher(atUs), untilUs) - atUs;
                 if (lastedUs >= trigger.dwellUs()) {

@@ -28,9 +28,9 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.home.HomeTransaction;
-import org.rouse.shard.home.Work;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.home.TransactionSpec;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
@@ -42,27 +42,27 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** One rule, its match, and the firings that it has under way. */
-abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueTrigger {
+abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrigger, QueueTrigger {
     static final String MATCH_ENDED = "its match ended before the decision";
 
     /** So many of the tuples that were queued behind a superseded firing get a record each. */
     private static final int MOST_RECORDED = 256;
 
     final Firings firings;
-    final Tenure tenure;
+    final LeaderContext context;
     /** The hash of the rule's text. */
     final long id;
 
     final Rule rule;
-    final Pace pace;
+    final FiringBackoff firingBackoff;
     /** The bags of its {@code when} lines, and those of them that it takes from. */
     final List<String> watched;
 
     final List<String> taken;
 
-    final Choice choice;
+    final ProgramChooser choice;
     final RuleHours schedule;
-    final Repeats repeats;
+    final RepeatedTimeGuard repeats;
     final WatchedBags inputs;
     final HeldMatches held;
 
@@ -101,23 +101,23 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     Trigger(Firings firings, long id, Rule rule) {
         this.firings = firings;
         this.id = id;
-        this.tenure = firings.tenure;
+        this.context = firings.context;
         this.rule = rule;
-        pace = new Pace(tenure, id, firings.random, rule.priority(), () -> firings.review(this));
+        firingBackoff = new FiringBackoff(context, id, firings.random, rule.priority(), () -> firings.review(this));
         schedule = RuleHours.of(rule);
-        repeats = new Repeats(tenure, id, rule, schedule.isDaily());
+        repeats = new RepeatedTimeGuard(context, id, rule, schedule.isDaily());
         watched = rule.when().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
         isNew = firings.hasFollowedAPlan();
-        restoreWait = new RestoreWait(this, tenure, rule.when());
+        restoreWait = new RestoreWait(this, context, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
-        held = new HeldMatches(tenure, id, rule);
+        held = new HeldMatches(context, id, rule);
         inputs = new WatchedBags(this);
-        choice = new Choice(tenure, rule, () -> inputs.view(List.of()));
+        choice = new ProgramChooser(context, rule, () -> inputs.view(List.of()));
         bags = rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
@@ -135,7 +135,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         long buildings = rule.when().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
-                .map(bag -> firings.tenure.plan().owns(bag) ? firings.tenure.building() : Names.building(bag))
+                .map(bag -> firings.context.plan().owns(bag) ? firings.context.building() : Names.building(bag))
                 .distinct()
                 .count();
         boolean oneAtATime = !rule.dwell().isZero() || !rule.rest().isZero() || Alternatives.occurIn(rule.when());
@@ -172,7 +172,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** Whether what an alarm of this kind says of the rule is still so, or cannot be told. */
     final boolean causeLasts(String kind) {
-        Mark mark = tenure.state().mark(id);
+        Mark mark = context.state().mark(id);
         boolean isUnknown = inputs.isFaulty() || inputs.lackOne();
         Match current = matches == null ? null : matches.timeline.current();
         boolean hasCommitted = current != null && history().commitIn(current) != null;
@@ -184,7 +184,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     private DerivedMatches begin(MatchTimeline.Sight sight) {
-        DerivedMatches derived = DerivedMatches.of(this, sight, isNew ? tenure.steadyUs() : Track.EVER_US);
+        DerivedMatches derived = DerivedMatches.of(this, sight, isNew ? context.steadyUs() : LineHistory.EVER_US);
         matches = derived;
         Match current = derived.timeline.current();
         if (inherited != null && current != null) {
@@ -230,8 +230,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     @Override
-    public final Culprit culprit() {
-        return Culprit.rule(rule.name(), id);
+    public final ErrorSource culprit() {
+        return ErrorSource.rule(rule.name(), id);
     }
 
     final boolean isRetired() {
@@ -243,7 +243,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (owed != null) {
             owed.watch(this::holdup);
         }
-        if (tenure.isPaused() || inputs.awaitAJoin()) {
+        if (context.isPaused() || inputs.awaitAJoin()) {
             return false;
         }
         Disabled disabled = disabled();
@@ -252,13 +252,14 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
         enabling = disabled == null
                 ? null
-                : tenure.agenda().after(disabled.getUntilSteadyUs() - tenure.steadyUs(), () -> firings.review(this));
-        return disabled == null && pace.permits(tenure.rations().waitUs(bags, spender));
+                : context.agenda().after(disabled.getUntilSteadyUs() - context.steadyUs(), () -> firings.review(this));
+        return disabled == null
+                && firingBackoff.permits(context.batteryAdmission().waitUs(bags, spender));
     }
 
     @Override
     public final void keptWaiting() {
-        held.waits(owed != null ? owed.sinceUs : tenure.steadyUs());
+        held.waits(owed != null ? owed.sinceUs : context.steadyUs());
     }
 
     @Override
@@ -278,21 +279,21 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     @Override
     public final OptionalInt cascade() {
-        return OptionalInt.of(pace.cascade());
+        return OptionalInt.of(firingBackoff.cascade());
     }
 
     /** A feed that is sent again has no counts. */
     @Override
     public final boolean isCountWhole() {
-        return !pace.isDoubted()
+        return !firingBackoff.isDoubted()
                 && watched.stream()
                         .allMatch(bag -> Names.belongsToNoBuilding(bag)
-                                || Names.building(bag).equals(tenure.building()));
+                                || Names.building(bag).equals(context.building()));
     }
 
     /** A firing with so many before it has made this change. */
-    final void setOff(LoopSense.Change change, int cascade, Pace.Count count) {
-        loopSense.setOffAfter(change, cascade).ifPresent(length -> pace.setOffAfter(length, count));
+    final void setOff(LoopSense.Change change, int cascade, FiringBackoff.Count count) {
+        loopSense.setOffAfter(change, cascade).ifPresent(length -> firingBackoff.setOffAfter(length, count));
     }
 
     /** Starts or cancels firings to suit the match that stands. {@code solution} meets the lines now, if anything does. */
@@ -307,10 +308,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final OwedFiring owe(DerivedMatches derived, Match match, long atUs) {
         if (owed != null && !isOwedFor(owed, derived, match)) {
             dropOwed();
-            pace.forgetFailures();
+            firingBackoff.forgetFailures();
         }
         if (owed == null) {
-            owed = new OwedFiring(tenure, firings.failures, rule, atUs, match.events());
+            owed = new OwedFiring(context, firings.failures, rule, atUs, match.events());
             derived.history.noteOwed(match);
         }
         return owed;
@@ -320,7 +321,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return due.events.equals(match.events()) && (match.contains(due.matchUs) || derived.timeline.isHead(match));
     }
 
-    /** No firing is due any more. Whether the match was missed is for {@link Verdicts} to say. */
+    /** No firing is due any more. Whether the match was missed is for {@link MissRecorder} to say. */
     final void dropOwed() {
         if (owed != null) {
             owed.stopWatching();
@@ -336,7 +337,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         cause.getDecisionBuilder().setRule(rule.name());
         repeats.stamp(cause);
         return firings.home.begin(
-                new Work(
+                new TransactionSpec(
                         choice.program(pinned),
                         withoutTaken(pinned),
                         Protos.urgency(rule.priority()),
@@ -404,11 +405,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             inputs.noteGone(decision.getOpsList());
             loopSense.committed();
-            Pace.Count count = isCountWhole() ? Pace.Count.WHOLE : Pace.Count.DOUBTED;
-            firings.committed(decision, pace.committed(transaction.reachedDevices()), count);
+            FiringBackoff.Count count = isCountWhole() ? FiringBackoff.Count.WHOLE : FiringBackoff.Count.DOUBTED;
+            firings.committed(decision, firingBackoff.committed(transaction.reachedDevices()), count);
         } else if (decision != null) {
             choice.aborted(decision);
-            pace.aborted(decision, transaction.reachedDevices(), bags.size() >= WideRounds.FEWEST_DEVICES);
+            firingBackoff.aborted(decision, transaction.reachedDevices(), bags.size() >= WideRounds.FEWEST_DEVICES);
         }
         firings.review(this);
     }
@@ -416,8 +417,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** A rule that takes a token beside a reading follows the reading. One that takes events or requests serves each. */
     private boolean followsAState() {
         return taken.isEmpty()
-                || (tenure.plan().stores().containsAll(taken)
-                        && watched.stream().anyMatch(tenure.plan().devices()::containsKey));
+                || (context.plan().stores().containsAll(taken)
+                        && watched.stream().anyMatch(context.plan().devices()::containsKey));
     }
 
     /** If another transaction takes the match's tuple first, the firing must take the next, and not a later one with equal values. */
@@ -435,7 +436,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** Why a match has ended without a commit, with what kept the rule from firing. */
     final String excuse(String why) {
         Disabled disabled = disabled();
-        if (tenure.isPaused()) {
+        if (context.isPaused()) {
             return "its building was paused, and " + why;
         }
         return disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
@@ -447,7 +448,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (rule.priority() != Priority.SAFETY) {
             return firing != null && firing.waitsForAHold() ? firing.holdup() : null;
         }
-        if (tenure.isPaused() || (firing == null && inputs.awaitAJoin())) {
+        if (context.isPaused() || (firing == null && inputs.awaitAJoin())) {
             return "its building is paused";
         }
         if (disabled != null) {
@@ -457,7 +458,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     private @Nullable Disabled disabled() {
-        return tenure.state().notes().disabled(rule.name(), tenure.steadyUs());
+        return context.state().notes().disabled(rule.name(), context.steadyUs());
     }
 
     private static List<String> bagsOf(Rule rule, Line.Verb verb) {

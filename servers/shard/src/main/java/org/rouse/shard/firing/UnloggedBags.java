@@ -16,7 +16,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.matching.Bags;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.state.DeviceState;
@@ -38,7 +38,7 @@ final class UnloggedBags implements Bags {
     /** A device repeats from its oldest sample, so one that has come so often with none before it is that. */
     private static final int HEARINGS_OF_THE_OLDEST = 3;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BiConsumer<String, @Nullable Long> onChange;
     private final Consumer<String> onGap;
     private final Map<String, Said> devices = new HashMap<>();
@@ -62,15 +62,15 @@ final class UnloggedBags implements Bags {
         Entry event;
     }
 
-    UnloggedBags(Tenure tenure, BiConsumer<String, @Nullable Long> onChange, Consumer<String> onGap) {
+    UnloggedBags(LeaderContext context, BiConsumer<String, @Nullable Long> onChange, Consumer<String> onGap) {
         this.onGap = onGap;
-        this.tenure = tenure;
+        this.context = context;
         this.onChange = onChange;
     }
 
     /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
-    static Bags asLastHeard(Tenure tenure) {
-        return new UnloggedBags(tenure, (bag, changedUs) -> {}, bag -> {});
+    static Bags asLastHeard(LeaderContext context) {
+        return new UnloggedBags(context, (bag, changedUs) -> {}, bag -> {});
     }
 
     /** Gives the number up to which it has had all the device's samples. */
@@ -78,7 +78,7 @@ final class UnloggedBags implements Bags {
         Said said = said(device.getName());
         long number = sample.getNumber();
         if (said == null || said.incarnation != incarnation) {
-            DeviceState state = tenure.state().device(device.getName());
+            DeviceState state = context.state().device(device.getName());
             said = new Said();
             said.incarnation = incarnation;
             said.heardUpTo = incarnation == state.incarnation() ? state.loggedSample() : 0;
@@ -125,19 +125,19 @@ final class UnloggedBags implements Bags {
 
     /** No rule can be held against an event that was never told, and the device will not repeat this news. */
     private void raiseOverflow(String device) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()
                                 .setKind("overflow")
                                 .setSubject(device)
                                 .setText("it reported in a pause that it had lost events")
-                                .setSinceUs(tenure.loop().wallUs())));
+                                .setSinceUs(context.loop().wallUs())));
     }
 
     private @Nullable Said said(String name) {
-        if (!devices.containsKey(name) && tenure.plan().devices().containsKey(name)) {
-            DeviceState device = tenure.state().device(name);
-            HeardInPause noted = tenure.isPaused() ? device.heardInPause() : device.beforeResume();
+        if (!devices.containsKey(name) && context.plan().devices().containsKey(name)) {
+            DeviceState device = context.state().device(name);
+            HeardInPause noted = context.isPaused() ? device.heardInPause() : device.beforeResume();
             if (noted != null) {
                 devices.put(name, recalled(noted));
             }
@@ -169,7 +169,7 @@ final class UnloggedBags implements Bags {
                 sensor.setReading(Protos.data(shown.entry));
             }
         });
-        tenure.log().record(Fact.newBuilder().setHeardInPause(noted));
+        context.log().record(Fact.newBuilder().setHeardInPause(noted));
     }
 
     private void show(DeviceSpec device, Said said, Sample sample) {
@@ -179,7 +179,7 @@ final class UnloggedBags implements Bags {
                 || sample.getPoint() >= device.getPointsCount()) {
             return;
         }
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         PointSpec point = device.getPoints(sample.getPoint());
         Entry entry = isReading
                 ? new Entry(
@@ -203,12 +203,12 @@ final class UnloggedBags implements Bags {
     }
 
     private @Nullable Long takenUs(Sample sample) {
-        return sample.hasAgeMs() ? Long.valueOf(tenure.steadyUs() - sample.getAgeMs() * 1000) : null;
+        return sample.hasAgeMs() ? Long.valueOf(context.steadyUs() - sample.getAgeMs() * 1000) : null;
     }
 
     @Override
     public Iterator<Entry> find(String bag, Pattern pattern) {
-        Iterator<Entry> logged = tenure.state().shelves().find(bag, pattern);
+        Iterator<Entry> logged = context.state().shardBags().find(bag, pattern);
         Said said = said(bag);
         if (said == null) {
             return logged;

@@ -14,7 +14,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.IndexedBag;
 
 /** The bags of a rule's {@code when} as the rule sees them: as they were last heard, with every commit whole, and without what it has taken. */
@@ -25,7 +25,7 @@ final class WatchedBags {
     final List<Effect.Take> gone = new ArrayList<>(0);
 
     private final Trigger trigger;
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Rule rule;
     private final boolean hasAlternatives;
 
@@ -37,17 +37,17 @@ final class WatchedBags {
 
     WatchedBags(Trigger trigger) {
         this.trigger = trigger;
-        tenure = trigger.tenure;
+        context = trigger.context;
         rule = trigger.rule;
         hasAlternatives = Alternatives.occurIn(rule.when());
-        noteGone(tenure.state().takenAbroad().by(rule.name()));
+        noteGone(context.state().takenAbroad().by(rule.name()));
     }
 
     /** A bag that has yet to be followed, or a part of one, proves nothing. */
     boolean lackOne() {
         for (String bag : trigger.watched) {
-            if (tenure.state().shelves().bag(bag) == null
-                    || tenure.state().copies().isUnfinished(bag)) {
+            if (context.state().shardBags().bag(bag) == null
+                    || context.state().copies().isUnfinished(bag)) {
                 return true;
             }
         }
@@ -78,7 +78,7 @@ final class WatchedBags {
 
     /** The committed writes that count for this rule, and have yet to reach its bags. */
     List<Effect> awaited() {
-        return tenure.state().spread().missingFrom(trigger.watched, hasAlternatives);
+        return context.state().spread().missingFrom(trigger.watched, hasAlternatives);
     }
 
     Bags view(List<? extends Effect> takes) {
@@ -97,7 +97,7 @@ final class WatchedBags {
     /** Whether the match rests on what a pause heard. A firing cannot bind that until the device has joined again. */
     boolean awaitAJoin() {
         return isResuming()
-                && !(Matcher.solve(rule.when(), Map.of(), tenure.state().shelves()) instanceof Matcher.Solution);
+                && !(Matcher.solve(rule.when(), Map.of(), context.state().shardBags()) instanceof Matcher.Solution);
     }
 
     /** Only in the bags that {@code when} takes from. The actions may have swapped another's tuple for one that still fits. */
@@ -105,7 +105,7 @@ final class WatchedBags {
         for (Op op : committed) {
             if (op.getVerb() == Verb.GET
                     && trigger.taken.contains(op.getBag())
-                    && !tenure.plan().owns(op.getBag())) {
+                    && !context.plan().owns(op.getBag())) {
                 gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
             }
         }
@@ -121,29 +121,31 @@ final class WatchedBags {
     }
 
     private Bags lastHeard() {
-        if (tenure.isPaused()) {
+        if (context.isPaused()) {
             return trigger.firings.unlogged;
         }
-        return isResuming() ? UnloggedBags.asLastHeard(tenure) : tenure.state().shelves();
+        return isResuming()
+                ? UnloggedBags.asLastHeard(context)
+                : context.state().shardBags();
     }
 
     private boolean isResuming() {
         mayBeResuming = mayBeResuming
                 && trigger.watched.stream()
-                        .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
-                                && tenure.state().device(bag).beforeResume() != null);
+                        .anyMatch(bag -> context.plan().devices().containsKey(bag)
+                                && context.state().device(bag).beforeResume() != null);
         return mayBeResuming;
     }
 
     private boolean isShown(Effect.Take take) {
-        IndexedBag bag = tenure.state().shelves().bag(take.bag());
+        IndexedBag bag = context.state().shardBags().bag(take.bag());
         return bag != null && bag.get(take.entry().id()) != null;
     }
 
     /** Nobody can tell whether the rule matches, so it fails as a firing would with these lines. */
     private void log(Matcher.Fault fault) {
-        if (tenure.steadyUs() - faultLoggedUs >= FAULTS_LOGGED_EVERY_US) {
-            faultLoggedUs = tenure.steadyUs();
+        if (context.steadyUs() - faultLoggedUs >= FAULTS_LOGGED_EVERY_US) {
+            faultLoggedUs = context.steadyUs();
             String bag = rule.when().get(fault.line()).bag();
             FailureLog failures = trigger.firings.failures;
             failures.abort(rule, Reason.NOK, bag != null ? bag : trigger.changed, fault.cause());

@@ -14,7 +14,7 @@ import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Watermark;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Value;
@@ -31,27 +31,27 @@ public final class Watermarks {
 
     private static final long ASK_AGAIN_US = 1_500_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final Map<String, Hearing> hearings = new HashMap<>();
     private final Map<String, Long> earlyByUs = new HashMap<>();
     private final Map<String, Integer> gapsInPauses = new HashMap<>();
     private final Set<String> askedAbroad = new TreeSet<>();
 
-    private final Set<Inquiries> waiting = new LinkedHashSet<>();
+    private final Set<WatermarkQueries> waiting = new LinkedHashSet<>();
 
     private long allGapsInPauses;
 
     private static final class Hearing {
-        long untilUs = Track.EVER_US;
-        long backlogUs = Track.EVER_US;
-        long beforeGapUs = Track.EVER_US;
-        long askedUs = Track.EVER_US;
+        long untilUs = LineHistory.EVER_US;
+        long backlogUs = LineHistory.EVER_US;
+        long beforeGapUs = LineHistory.EVER_US;
+        long askedUs = LineHistory.EVER_US;
         long lateByUs;
     }
 
-    public Watermarks(Tenure tenure, Cells cells) {
-        this.tenure = tenure;
+    public Watermarks(LeaderContext context, Cells cells) {
+        this.context = context;
         this.cells = cells;
     }
 
@@ -63,9 +63,9 @@ public final class Watermarks {
 
     /** Whether the line reads what a device senses, or a bag of another building. */
     boolean mayComeLate(Line.Seek line) {
-        DeviceSpec device = tenure.plan().devices().get(line.bag());
+        DeviceSpec device = context.plan().devices().get(line.bag());
         return device == null
-                ? tenure.plan().imports(line.bag())
+                ? context.plan().imports(line.bag())
                 : device.getPointsList().stream()
                         .anyMatch(point -> isSensed(point)
                                 && line.fields().get(0).condition().accepts(Value.of(point.getName())));
@@ -73,10 +73,10 @@ public final class Watermarks {
 
     public long of(String bag) {
         Hearing hearing = hearings.get(bag);
-        long untilUs = hearing == null ? Track.EVER_US : hearing.untilUs;
-        return tenure.plan().devices().containsKey(bag)
-                        && !tenure.state().device(bag).isSampledBeforeAnOutage()
-                ? Math.max(untilUs, tenure.state().device(bag).sampledUs())
+        long untilUs = hearing == null ? LineHistory.EVER_US : hearing.untilUs;
+        return context.plan().devices().containsKey(bag)
+                        && !context.state().device(bag).isSampledBeforeAnOutage()
+                ? Math.max(untilUs, context.state().device(bag).sampledUs())
                 : untilUs;
     }
 
@@ -86,7 +86,7 @@ public final class Watermarks {
 
     /** By how much the bag's newest change may be dated too early. Only another building's can be. */
     long earlyByUs(String bag) {
-        return tenure.plan().imports(bag) ? earlyByUs.getOrDefault(Names.building(bag), 0L) : 0;
+        return context.plan().imports(bag) ? earlyByUs.getOrDefault(Names.building(bag), 0L) : 0;
     }
 
     void datedLateBy(String bag, int atMostMs) {
@@ -95,8 +95,8 @@ public final class Watermarks {
 
     /** By how much the bag's newest change may be dated too late. */
     long lateByUs(String bag) {
-        if (tenure.plan().devices().containsKey(bag) && !tenure.isPaused()) {
-            return tenure.state().device(bag).lateByUs();
+        if (context.plan().devices().containsKey(bag) && !context.isPaused()) {
+            return context.state().device(bag).lateByUs();
         }
         Hearing hearing = hearings.get(bag);
         return hearing == null ? 0 : hearing.lateByUs;
@@ -105,7 +105,7 @@ public final class Watermarks {
     /** The watermark that the bag had before the gap that its newest sample tells of. */
     long beforeGap(String bag) {
         Hearing hearing = hearings.get(bag);
-        return hearing == null ? Track.EVER_US : hearing.beforeGapUs;
+        return hearing == null ? LineHistory.EVER_US : hearing.beforeGapUs;
     }
 
     /** Call it before the item is taken into the log. */
@@ -115,28 +115,28 @@ public final class Watermarks {
             Hearing hearing = hearing(device.getName());
             hearing.lateByUs = sample.getMayBeOlderMs() * 1_000L;
             // Between the two ends of an overflow the device is heard, and passes readings over all the same.
-            hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : Track.EVER_US;
+            hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : LineHistory.EVER_US;
             if (sample.hasAfterPreviousMs()
                     || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
                     || sample.getNumber()
-                            > tenure.state().device(device.getName()).loggedSample() + 1) {
-                hearing.backlogUs = tenure.steadyUs();
-                hearing.untilUs = Track.EVER_US;
+                            > context.state().device(device.getName()).loggedSample() + 1) {
+                hearing.backlogUs = context.steadyUs();
+                hearing.untilUs = LineHistory.EVER_US;
             }
         } else if (item.getOffer().getSample()
-                > tenure.state().device(device.getName()).loggedSample()) {
+                > context.state().device(device.getName()).loggedSample()) {
             // The offer has come without its report, which waits for a credit.
-            hearing(device.getName()).backlogUs = tenure.steadyUs();
+            hearing(device.getName()).backlogUs = context.steadyUs();
         } else if (item.hasVote() || item.hasOffer() || item.hasApplied() || item.hasReachableMs()) {
             Hearing hearing = hearing(device.getName());
-            if (tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
+            if (context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
                 hearing.untilUs = Math.max(hearing.untilUs, cells.sentByUs(device));
             }
         }
     }
 
     /** No word of a device sets a rule off unless it changes a bag, so these are looked at for as long as they wait. */
-    void poll(Inquiries inquiries) {
+    void poll(WatermarkQueries inquiries) {
         waiting.add(inquiries);
     }
 
@@ -144,7 +144,7 @@ public final class Watermarks {
         if (!waiting.isEmpty()) {
             waiting.removeIf(inquiries -> !inquiries.poll());
         }
-        tenure.ticker().briskIf(!waiting.isEmpty());
+        context.ticker().briskIf(!waiting.isEmpty());
     }
 
     /** A paused shard has heard a sample that was taken then, and does not log it. */
@@ -167,7 +167,7 @@ public final class Watermarks {
 
     /** Counts the gaps of all bags, logged or not. */
     long allGaps() {
-        return allGapsInPauses + tenure.state().shelves().allGaps();
+        return allGapsInPauses + context.state().shardBags().allGaps();
     }
 
     static boolean followsGap(Sample sample) {
@@ -176,31 +176,31 @@ public final class Watermarks {
 
     /** Whether the device's health has said since that time that it cannot be heard. */
     boolean wasLostBy(String bag, long atUs) {
-        Fitness fitness = HealthFacts.shown(tenure.state(), bag);
-        return tenure.plan().devices().containsKey(bag)
+        Fitness fitness = HealthFacts.shown(context.state(), bag);
+        return context.plan().devices().containsKey(bag)
                 && (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE)
-                && tenure.state().device(bag).diagnosedUs() <= atUs;
+                && context.state().device(bag).diagnosedUs() <= atUs;
     }
 
     boolean isLeaderShortOfTime() {
-        return tenure.agenda().unstarted() > 0 || cells.intake().isLimited();
+        return context.agenda().unstarted() > 0 || cells.intake().isLimited();
     }
 
     /** Seeks a word from the bag's device. Without {@code hurry} that waits for its window, which costs it little. */
     public void ask(String bag, boolean hurry) {
-        DeviceSpec device = tenure.plan().devices().get(bag);
+        DeviceSpec device = context.plan().devices().get(bag);
         if (device == null) {
             askedAbroad.add(bag);
             return;
         }
         Hearing hearing = hearing(bag);
-        if (!tenure.isPaused()
+        if (!context.isPaused()
                 && cells.reaches(device)
-                && tenure.state().device(bag).incarnation() > 0
-                && tenure.steadyUs() - hearing.askedUs >= (hurry ? ASK_AGAIN_US : Heartbeats.ASK_AGAIN_US)
-                && tenure.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
-            hearing.askedUs = tenure.steadyUs();
-            cells.send(device, Heartbeats.probe(device, hurry));
+                && context.state().device(bag).incarnation() > 0
+                && context.steadyUs() - hearing.askedUs >= (hurry ? ASK_AGAIN_US : LivenessProbes.ASK_AGAIN_US)
+                && context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
+            hearing.askedUs = context.steadyUs();
+            cells.send(device, LivenessProbes.probe(device, hurry));
         }
     }
 
@@ -215,10 +215,10 @@ public final class Watermarks {
 
     /** Answers another building's question about one of this shard's bags, and seeks its device for the next answer. */
     Watermark tell(String bag) {
-        DeviceSpec device = tenure.plan().devices().get(bag);
+        DeviceSpec device = context.plan().devices().get(bag);
         Watermark.Builder answer = Watermark.newBuilder().setBag(bag);
         if (device != null && device.getPointsList().stream().anyMatch(Watermarks::isSensed)) {
-            answer.setAgeUs(Math.max(0, tenure.steadyUs() - of(bag)));
+            answer.setAgeUs(Math.max(0, context.steadyUs() - of(bag)));
             if (answer.getAgeUs() > ASK_AGAIN_US / 3) {
                 ask(bag, true);
             }

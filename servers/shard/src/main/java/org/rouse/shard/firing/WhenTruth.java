@@ -17,7 +17,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.firing.Track.Step;
+import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.tuples.Entry;
 
 /**
@@ -25,21 +25,21 @@ import org.rouse.tuples.Entry;
  * {@link #holds} whatever they showed, it {@link #mayHold}, or it does not. With no line unknown, each is presumed to have stayed as it was last heard.
  */
 final class WhenTruth {
-    static final Predicate<Track> NO_LINE = track -> false;
+    static final Predicate<LineHistory> NO_LINE = track -> false;
 
     private final List<Line> when;
-    private final List<Track> tracks;
-    private final Map<String, List<Track>> byBag;
+    private final List<LineHistory> tracks;
+    private final Map<String, List<LineHistory>> byBag;
 
     /** The tracks of each line and its alternatives. An {@code if} has none. */
-    private final List<List<Track>> groups = new ArrayList<>();
+    private final List<List<LineHistory>> groups = new ArrayList<>();
 
     /** @param tracks one for each line that is no {@code if}, or none at all */
-    WhenTruth(List<Line> when, List<Track> tracks) {
+    WhenTruth(List<Line> when, List<LineHistory> tracks) {
         this.when = when;
         this.tracks = tracks;
-        byBag = tracks.stream().collect(Collectors.groupingBy(Track::bag));
-        Iterator<Track> next = tracks.iterator();
+        byBag = tracks.stream().collect(Collectors.groupingBy(LineHistory::bag));
+        Iterator<LineHistory> next = tracks.iterator();
         for (Line line : tracks.isEmpty() ? List.<Line>of() : when) {
             if (!line.is(Line.Verb.OR)) {
                 groups.add(new ArrayList<>(1));
@@ -50,7 +50,7 @@ final class WhenTruth {
         }
     }
 
-    List<List<Track>> groups() {
+    List<List<LineHistory>> groups() {
         return groups;
     }
 
@@ -60,18 +60,18 @@ final class WhenTruth {
         return solve(atUs, NO_LINE, NO_LINE);
     }
 
-    boolean holds(long atUs, Predicate<Track> unknown) {
+    boolean holds(long atUs, Predicate<LineHistory> unknown) {
         return solve(atUs, unknown, NO_LINE) != null;
     }
 
-    boolean mayHold(long atUs, Predicate<Track> unknown) {
+    boolean mayHold(long atUs, Predicate<LineHistory> unknown) {
         return solve(atUs, NO_LINE, unknown) != null;
     }
 
     /** The times between these two at which the answer can change, beginning with the first. */
     NavigableSet<Long> times(long fromUs, long untilUs) {
         NavigableSet<Long> times = new TreeSet<>(Set.of(fromUs));
-        for (Track track : tracks) {
+        for (LineHistory track : tracks) {
             for (int index = track.steps().size() - 1;
                     index >= 0 && track.steps().get(index).atUs() > fromUs;
                     index--) {
@@ -81,18 +81,18 @@ final class WhenTruth {
         return times.headSet(untilUs, false);
     }
 
-    private @Nullable List<Effect.Take> solve(long atUs, Predicate<Track> unmet, Predicate<Track> met) {
+    private @Nullable List<Effect.Take> solve(long atUs, Predicate<LineHistory> unmet, Predicate<LineHistory> met) {
         List<Line> lines = new ArrayList<>(when.size());
         List<Effect.Take> events = new ArrayList<>(0);
         Set<String> unbound = new HashSet<>();
         int position = 0;
-        for (List<Track> group : groups) {
+        for (List<LineHistory> group : groups) {
             List<Line> own = when.subList(position, position + Math.max(1, group.size()));
             position += own.size();
             Line first = own.get(0);
             boolean isGranted =
                     (group.isEmpty() || first.is(Line.Verb.NONE)) && !Collections.disjoint(first.variables(), unbound);
-            for (Track track : group) {
+            for (LineHistory track : group) {
                 Step step = track.at(atUs);
                 if (met.test(track)) {
                     isGranted = true;
@@ -120,10 +120,10 @@ final class WhenTruth {
         return events;
     }
 
-    private Bags bagsAt(long atUs, Predicate<Track> hidden) {
+    private Bags bagsAt(long atUs, Predicate<LineHistory> hidden) {
         return (bag, pattern) -> {
             Set<Entry> found = new LinkedHashSet<>();
-            for (Track track : byBag.getOrDefault(bag, List.of())) {
+            for (LineHistory track : byBag.getOrDefault(bag, List.of())) {
                 if (!hidden.test(track)) {
                     found.addAll(track.at(atUs).tuples());
                 }

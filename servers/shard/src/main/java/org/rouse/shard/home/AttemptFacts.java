@@ -12,8 +12,8 @@ import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.StaleVotes;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -26,18 +26,18 @@ final class AttemptFacts {
     private static final Map<Reason, Reason> REFUSALS =
             Map.of(Reason.INVALID, Reason.NOK, Reason.BUDGET, Reason.BUDGET, Reason.OVERLOAD, Reason.DEADLINE);
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final TxnId id;
-    private final Work work;
+    private final TransactionSpec work;
     private final long begunWallUs;
     private boolean announced;
     private boolean inTheLog;
 
-    AttemptFacts(Tenure tenure, TxnId id, Work work) {
-        this.tenure = tenure;
+    AttemptFacts(LeaderContext context, TxnId id, TransactionSpec work) {
+        this.context = context;
         this.id = id;
         this.work = work;
-        begunWallUs = tenure.loop().wallUs();
+        begunWallUs = context.loop().wallUs();
     }
 
     /** Logs that the transaction has begun, so that it gets a result whatever becomes of this leader. Only the first call counts. */
@@ -47,11 +47,11 @@ final class AttemptFacts {
             Begun.Builder begun = Begun.newBuilder()
                     .setAttempt(attempt())
                     .setLinesHash(work.cause().getLinesHash());
-            if (tenure.clusterVersion() >= 4) {
+            if (context.clusterVersion() >= 4) {
                 begun.setUrgency(work.urgency());
             }
-            tenure.log().record(Fact.newBuilder().setBegun(begun));
-            tenure.log().afterCommit(() -> {
+            context.log().record(Fact.newBuilder().setBegun(begun));
+            context.log().afterCommit(() -> {
                 inTheLog = true;
                 onCommit.run();
             });
@@ -63,13 +63,13 @@ final class AttemptFacts {
     }
 
     Decision committed(List<Op> ops, int voteAgeMs, Decided owed, Map<String, Value> vouched) {
-        long commits = tenure.state().committed();
+        long commits = context.state().committed();
         Decided.Builder decided =
                 work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed);
         for (Op op : ops) {
             if (op.getToOtherSite() && !decided.hasParcel()) {
                 Parcel.Builder parcel =
-                        decided.getParcelBuilder().setNumber(tenure.uniqueId()).setUrgency(work.urgency());
+                        decided.getParcelBuilder().setNumber(context.uniqueId()).setUrgency(work.urgency());
                 work.owner().cascade().ifPresent(parcel::setCascade);
             }
         }
@@ -79,8 +79,8 @@ final class AttemptFacts {
                         .withDoubt(attempt())
                         .setOutcome(Outcome.COMMITTED)
                         .addAllOps(ops)
-                        .setVoteAgeMs(tenure.clusterVersion() >= StaleVotes.VERSION ? voteAgeMs : 0));
-        if (tenure.state().committed() == commits) {
+                        .setVoteAgeMs(context.clusterVersion() >= StaleVotes.VERSION ? voteAgeMs : 0));
+        if (context.state().committed() == commits) {
             throw new IllegalStateException(
                     "the log turned down " + Protos.text(id) + ", which held all that it needed");
         }
@@ -110,9 +110,9 @@ final class AttemptFacts {
     }
 
     private Decision decide(Decided.Builder decided, Decision.Builder outcome) {
-        Decision decision = outcome.setProposedUs(tenure.loop().wallUs()).build();
-        decided.setDecision(decision).setUrgency(work.urgency()).setSteadyUs(tenure.steadyUs());
-        tenure.log().record(Fact.newBuilder().setDecided(decided));
+        Decision decision = outcome.setProposedUs(context.loop().wallUs()).build();
+        decided.setDecision(decision).setUrgency(work.urgency()).setSteadyUs(context.steadyUs());
+        context.log().record(Fact.newBuilder().setDecided(decided));
         return decision;
     }
 

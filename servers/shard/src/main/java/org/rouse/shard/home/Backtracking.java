@@ -15,12 +15,12 @@ final class Backtracking {
     private static final long MOST_CHARS = 1 << 20;
 
     /** The rounds of the present course that have failed, and those of the trial that led to an {@code else}. */
-    private final List<Refutation> ofChoices = new ArrayList<>(0);
+    private final List<RefutedRound> ofChoices = new ArrayList<>(0);
 
-    private List<Refutation> ofTheIf = List.of();
+    private List<RefutedRound> ofTheIf = List.of();
 
     /** The trial that chose the values of the present {@code else}, after its rounds that failed. */
-    private final List<Refutation> ofTheValues = new ArrayList<>(0);
+    private final List<RefutedRound> ofTheValues = new ArrayList<>(0);
 
     private long refutedChars;
 
@@ -69,7 +69,7 @@ final class Backtracking {
         retrying = false;
     }
 
-    void refuted(Refutation round) {
+    void refuted(RefutedRound round) {
         ofChoices.add(round);
         refutedChars += round.chars();
         metAll = false;
@@ -94,8 +94,8 @@ final class Backtracking {
     }
 
     /** All that the next round rests on. */
-    List<Refutation> refutations() {
-        List<Refutation> all = new ArrayList<>(ofTheIf);
+    List<RefutedRound> refutations() {
+        List<RefutedRound> all = new ArrayList<>(ofTheIf);
         all.addAll(ofTheValues);
         all.addAll(ofChoices);
         return all;
@@ -117,7 +117,7 @@ final class Backtracking {
     }
 
     /** An {@code else} begins with the values that these steps of a trial chose. */
-    void leave(Program trial, Refutation choice, List<Integer> choices) {
+    void leave(Program trial, RefutedRound choice, List<Integer> choices) {
         ofTheValues.clear();
         ofTheValues.addAll(ofChoices);
         ofTheValues.add(choice);

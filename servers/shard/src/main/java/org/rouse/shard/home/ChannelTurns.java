@@ -20,7 +20,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 
 /**
@@ -68,7 +68,7 @@ public final class ChannelTurns {
             .thenComparingLong(turn -> turn.overdueSinceUs)
             .thenComparingLong(turn -> -turn.transaction.id.getCounter());
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
@@ -114,9 +114,9 @@ public final class ChannelTurns {
         }
     }
 
-    ChannelTurns(Tenure tenure, Cells cells, Predicate<String> isBeingAsked) {
+    ChannelTurns(LeaderContext context, Cells cells, Predicate<String> isBeingAsked) {
         this.isBeingAsked = isBeingAsked;
-        this.tenure = tenure;
+        this.context = context;
         this.cells = cells;
         cells.intake().countWith(this::rounds);
     }
@@ -144,7 +144,7 @@ public final class ChannelTurns {
             if (neverWaits(transaction.work) || isFree) {
                 begin(turn);
             } else {
-                if (tenure.loop().wallUs() - transaction.work.sinceWallUs() >= OVERDUE_US) {
+                if (context.loop().wallUs() - transaction.work.sinceWallUs() >= OVERDUE_US) {
                     turn.overdueSinceUs = transaction.work.sinceWallUs();
                 }
                 turn.channel.waiting.add(turn);
@@ -178,11 +178,11 @@ public final class ChannelTurns {
         boolean sweeps = !turns.isEmpty() && (!cells.intake().isLimited() || ++ticks % TICKS_A_SWEEP_IF_SHORT == 0);
         for (Turn turn : sweeps ? inOrder() : List.<Turn>of()) {
             if (turn.channel.underWay.contains(turn)) {
-                if (tenure.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
+                if (context.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
                     leave(turn.transaction);
                 }
             } else if (turn.channel.waiting.contains(turn) && isTooLate(turn.transaction)) {
-                turn.channel.shedUs = tenure.steadyUs();
+                turn.channel.shedUs = context.steadyUs();
                 turn.transaction.abort(crowded(turn));
             }
         }
@@ -204,7 +204,7 @@ public final class ChannelTurns {
         DeviceSpec last = null;
         long costUs = 0;
         for (int index = script.homeBags().size() - 1; index >= 0 && costUs < MOST_UNDER_WAY_US / 2; index--) {
-            DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
+            DeviceSpec device = context.plan().devices().get(script.homeBags().get(index));
             if (device != null
                     && (last == null || last.getCell().equals(device.getCell()))
                     && counts(device, transaction)) {
@@ -275,9 +275,9 @@ public final class ChannelTurns {
     }
 
     private void begin(Turn turn) {
-        DeviceSpec device = tenure.plan().devices().get(turn.device);
+        DeviceSpec device = context.plan().devices().get(turn.device);
         turn.channel.collides = device != null && cells.path(device).getSlowerPercent() > 0;
-        turn.sinceUs = tenure.steadyUs();
+        turn.sinceUs = context.steadyUs();
         turn.channel.begunUs = turn.sinceUs;
         turn.channel.underWay.add(turn);
         turn.channel.loadUs += turn.costUs;
@@ -288,10 +288,10 @@ public final class ChannelTurns {
         long gapUs = strain > STRAIN_OF_ONE_ROUND ? HALF_THE_FIRST_GAP_US << (strain - STRAIN_OF_ONE_ROUND) : 0;
         return (channel.loadUs < MOST_UNDER_WAY_US >> strain
                         || (!channel.collides && channel.underWay.size() < LEAST_ROUNDS >> strain))
-                && tenure.steadyUs() - channel.begunUs >= gapUs;
+                && context.steadyUs() - channel.begunUs >= gapUs;
     }
 
-    private static boolean neverWaits(Work work) {
+    private static boolean neverWaits(TransactionSpec work) {
         return work.urgency() == Urgency.SAFETY || work.cause().getDecision().hasFollows();
     }
 
@@ -310,7 +310,7 @@ public final class ChannelTurns {
 
     private String shortage(Channel channel) {
         if (hasRoom(channel) && cells.intake().isLimited()) {
-            return tenure.building()
+            return context.building()
                     + " has more work than its leader has processor time for; if that lasts, give the coordinators more";
         }
         return "the cell " + channel.cell + " has more work than "

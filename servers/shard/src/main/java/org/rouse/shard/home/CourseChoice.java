@@ -17,9 +17,9 @@ import org.rouse.tuples.Value;
  * a trial that only finds out which of them applies.
  */
 final class CourseChoice {
-    private final Work work;
+    private final TransactionSpec work;
     private final Backtracking backtracking;
-    private final Caution caution;
+    private final RetryPolicy retryPolicy;
 
     /** The course of the latest round. */
     private Program course;
@@ -42,10 +42,10 @@ final class CourseChoice {
     /** The course of a round that is about to begin, and whether the search starts over with it. */
     record Planned(Program course, boolean afresh) {}
 
-    CourseChoice(Work work, Backtracking backtracking, Caution caution) {
+    CourseChoice(TransactionSpec work, Backtracking backtracking, RetryPolicy retryPolicy) {
         this.work = work;
         this.backtracking = backtracking;
-        this.caution = caution;
+        this.retryPolicy = retryPolicy;
         course = work.program();
     }
 
@@ -59,7 +59,7 @@ final class CourseChoice {
 
     /** The bags that the present course's search asks to be kept still. */
     List<String> stills() {
-        return caution.stills(course);
+        return retryPolicy.stills(course);
     }
 
     boolean isOnTheFirst() {
@@ -72,7 +72,7 @@ final class CourseChoice {
     }
 
     Planned takeNext() {
-        Planned planned = new Planned(requireNonNullElse(nextCourse, caution.firstCourse()), nextCourse == null);
+        Planned planned = new Planned(requireNonNullElse(nextCourse, retryPolicy.firstCourse()), nextCourse == null);
         nextCourse = null;
         return planned;
     }
@@ -85,7 +85,7 @@ final class CourseChoice {
         if (planned.afresh || isOnTheFirst()) {
             found = Map.of();
             backtracking.forgetTheIf();
-            caution.takeWhatWasLeftOver();
+            retryPolicy.takeWhatWasLeftOver();
         }
     }
 
@@ -113,14 +113,14 @@ final class CourseChoice {
     /** Makes later rounds more careful, if this one was lost or its search was undone. */
     void learnFrom(Progress why, Predicate<String> isDevice) {
         if (why.getStatus() == Progress.Status.LOST) {
-            caution.lostARound(course);
+            retryPolicy.lostARound(course);
         }
         if (why.getFailedRoundDiffers()) {
-            caution.searchWasUndone(backtracking.refutations(), course, isDevice);
+            retryPolicy.searchWasUndone(backtracking.refutations(), course, isDevice);
         } else if (why.getStatus() == Progress.Status.LOST
                 && why.getReason() == Reason.NOK
                 && isDevice.test(why.getBag())) {
-            caution.readingUndidSearch(backtracking.refutations());
+            retryPolicy.readingUndidSearch(backtracking.refutations());
         }
     }
 
@@ -149,7 +149,7 @@ final class CourseChoice {
     }
 
     /** Moves on from a trial that has met all its lines with these values. */
-    Next afterTrial(Script script, Supplier<Refutation> choice, Map<String, Value> values) {
+    Next afterTrial(Script script, Supplier<RefutedRound> choice, Map<String, Value> values) {
         if (course.sequel == null) {
             return Next.AWAIT_TUPLES;
         }
@@ -169,7 +169,7 @@ final class CourseChoice {
 
     private Next turnTo(Program other) {
         backtracking.reset();
-        nextCourse = caution.inItsOrder(other);
+        nextCourse = retryPolicy.inItsOrder(other);
         return Next.ROUND;
     }
 }

@@ -16,8 +16,8 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -41,7 +41,7 @@ public final class FollowUps {
     /** Most stages are over sooner, and are not worth a fact. */
     private static final long DATED_AFTER_US = 1_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
     private final Consumer<Decision> onCommit;
     private final Map<TxnId, Course> courses = new HashMap<>();
@@ -69,15 +69,15 @@ public final class FollowUps {
         long notBeforeUs = Long.MIN_VALUE;
     }
 
-    public FollowUps(Tenure tenure, Home home, Consumer<Decision> onCommit) {
+    public FollowUps(LeaderContext context, Home home, Consumer<Decision> onCommit) {
         this.onCommit = onCommit;
-        this.tenure = tenure;
+        this.context = context;
         this.home = home;
     }
 
     public void changed(TxnId txn) {
         if (toReview.add(txn)) {
-            tenure.agenda().soon(() -> {
+            context.agenda().soon(() -> {
                 toReview.remove(txn);
                 review(txn);
                 home.participant.reportSettled(txn);
@@ -88,7 +88,7 @@ public final class FollowUps {
 
     public void heard(Conclusion conclusion) {
         TxnId txn = conclusion.getTxn();
-        if (conclusion.getStage() > 0 && tenure.state().staged().transactions().contains(txn)) {
+        if (conclusion.getStage() > 0 && context.state().staged().transactions().contains(txn)) {
             Course course = course(txn);
             course.opened = Math.max(course.opened, conclusion.getStage());
             review(txn);
@@ -97,8 +97,8 @@ public final class FollowUps {
 
     /** Takes up what earlier leaders left, and tries again after a pause. */
     public void tick() {
-        tenure.ticker().briskIf(!tenure.state().staged().transactions().isEmpty());
-        for (TxnId txn : List.copyOf(tenure.state().staged().transactions())) {
+        context.ticker().briskIf(!context.state().staged().transactions().isEmpty());
+        for (TxnId txn : List.copyOf(context.state().staged().transactions())) {
             date(txn);
             review(txn);
         }
@@ -107,55 +107,55 @@ public final class FollowUps {
     private Course course(TxnId txn) {
         return courses.computeIfAbsent(txn, any -> {
             Course course = new Course();
-            tenure.log().afterCommit(() -> course.committedUs = tenure.steadyUs());
+            context.log().afterCommit(() -> course.committedUs = context.steadyUs());
             return course;
         });
     }
 
     /** A waiting part keeps its point for a time that counts from its commit, and the log has only when that was proposed. */
     private void date(TxnId txn) {
-        Long committedUs = tenure.isPaused() ? null : course(txn).committedUs;
+        Long committedUs = context.isPaused() ? null : course(txn).committedUs;
         if (committedUs != null
-                && tenure.steadyUs() - committedUs >= DATED_AFTER_US
-                && tenure.state().staged().of(txn).stream()
+                && context.steadyUs() - committedUs >= DATED_AFTER_US
+                && context.state().staged().of(txn).stream()
                         .anyMatch(part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
-            tenure.log()
+            context.log()
                     .recordLazily(Fact.newBuilder()
                             .setStagesDated(StagesDated.newBuilder().setTxn(txn).setSteadyUs(committedUs)));
         }
     }
 
     private void review(TxnId txn) {
-        if (!tenure.isPaused()
-                && (tenure.quarantine().isEmpty() || !tenure.quarantine().holds(Culprit.stagesOf(txn)))) {
-            tenure.agenda().actFor(() -> Culprit.stagesOf(txn), () -> carryOn(txn));
+        if (!context.isPaused()
+                && (context.quarantine().isEmpty() || !context.quarantine().holds(ErrorSource.stagesOf(txn)))) {
+            context.agenda().actFor(() -> ErrorSource.stagesOf(txn), () -> carryOn(txn));
         }
     }
 
     private void carryOn(TxnId txn) {
-        tenure.state().staged().of(txn).stream()
+        context.state().staged().of(txn).stream()
                 .filter(part -> !part.getSuperseded().isEmpty())
                 .toList()
                 .forEach(this::recordSuperseded);
-        if (tenure.state().staged().of(txn).isEmpty()) {
+        if (context.state().staged().of(txn).isEmpty()) {
             courses.remove(txn);
             return;
         }
         Course course = course(txn);
-        int open = txn.getHome().equals(tenure.building()) ? home.deliveries.openStage(txn) : course.opened;
+        int open = txn.getHome().equals(context.building()) ? home.deliveries.openStage(txn) : course.opened;
         List<StagedPart> stores = new ArrayList<>();
         List<StagedPart> devices = new ArrayList<>();
-        for (StagedPart part : tenure.state().staged().of(txn)) {
+        for (StagedPart part : context.state().staged().of(txn)) {
             if (part.getOpsCount() == 0
                     || (part.hasTiming() && !part.getTiming().hasStartSteadyUs())
                     || part.getStage().getNumber() > open
-                    || course.of(part).notBeforeUs > tenure.steadyUs()) {
+                    || course.of(part).notBeforeUs > context.steadyUs()) {
                 continue;
             }
             if (course.of(part).goesAlone) {
                 begin(course, List.of(part), Limits.DEADLINE);
             } else {
-                (tenure.plan().devices().containsKey(part.getBag()) ? devices : stores).add(part);
+                (context.plan().devices().containsKey(part.getBag()) ? devices : stores).add(part);
             }
         }
         begin(course, stores, TOGETHER_FOR);
@@ -171,10 +171,10 @@ public final class FollowUps {
         }
         parts.forEach(part -> course.of(part).notBeforeUs = Long.MAX_VALUE);
         StagedPart first = parts.get(0);
-        Work.Owner owner = new Work.Owner() {
+        TransactionSpec.Owner owner = new TransactionSpec.Owner() {
             @Override
-            public Culprit culprit() {
-                return Culprit.stagesOf(first.getStage().getTxn());
+            public ErrorSource culprit() {
+                return ErrorSource.stagesOf(first.getStage().getTxn());
             }
 
             @Override
@@ -184,7 +184,7 @@ public final class FollowUps {
 
             @Override
             public boolean stillWants() {
-                return parts.stream().allMatch(part -> tenure.state().staged().on(part.getBag()).stream()
+                return parts.stream().allMatch(part -> context.state().staged().on(part.getBag()).stream()
                         .anyMatch(now -> now.getStage().equals(part.getStage())
                                 && now.getOpsList().equals(part.getOpsList())));
             }
@@ -199,7 +199,7 @@ public final class FollowUps {
                     int doublings = transaction.onlyWaited() ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
                     tries.wasHeld = transaction.obstacle().getHeld();
                     tries.goesAlone |= !tries.wasHeld;
-                    tries.notBeforeUs = tenure.steadyUs() + (FIRST_PAUSE_US << doublings);
+                    tries.notBeforeUs = context.steadyUs() + (FIRST_PAUSE_US << doublings);
                 }
             }
         };
@@ -211,19 +211,19 @@ public final class FollowUps {
                 .setDecision(Decision.newBuilder().setFollows(first.getStage()))
                 .build();
         home.begin(
-                new Work(
+                new TransactionSpec(
                         new Program(List.of(), lines),
                         Map.of(),
                         first.getUrgency(),
                         deadline,
-                        tenure.loop().wallUs(),
+                        context.loop().wallUs(),
                         cause,
                         owner),
                 null);
     }
 
     private void recordSuperseded(StagedPart part) {
-        long nowUs = tenure.loop().wallUs();
+        long nowUs = context.loop().wallUs();
         Decision.Builder decision = Decision.newBuilder()
                 .setTxn(home.nextId())
                 .setFollows(part.getStage())
@@ -233,7 +233,7 @@ public final class FollowUps {
                 .setReason(Reason.SUPERSEDED)
                 .setBag(part.getBag())
                 .setDetail(part.getSuperseded());
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setDecided(Decided.newBuilder().setDecision(decision).setUrgency(part.getUrgency())));
     }

@@ -13,8 +13,8 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Owners;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
@@ -34,43 +34,43 @@ public final class HoldEndings {
 
     private static final int MOST_DOUBLINGS = 9;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
     private final Map<Op, Ending> endings = new HashMap<>();
     private long nextLookUs;
     private boolean timing;
 
-    public HoldEndings(Tenure tenure, Home home) {
-        this.tenure = tenure;
+    public HoldEndings(LeaderContext context, Home home) {
+        this.context = context;
         this.home = home;
     }
 
     public void tick() {
         look();
-        tenure.ticker().briskIf(timing || !endings.isEmpty());
+        context.ticker().briskIf(timing || !endings.isEmpty());
     }
 
     private void look() {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         if (timing) {
-            tenure.log().endSilenceOf(LONGEST_SILENCE_US);
+            context.log().endSilenceOf(LONGEST_SILENCE_US);
         }
-        if (nowUs < nextLookUs || tenure.halted() != null) {
+        if (nowUs < nextLookUs || context.halted() != null) {
             return;
         }
         nextLookUs = nowUs + LOOK_EVERY_US;
         timing = false;
         Set<Op> due = new HashSet<>();
-        for (DeviceState device : tenure.state().roll()) {
+        for (DeviceState device : context.state().roll()) {
             for (Holding hold : device.holds()) {
                 timing |= !ActuatorHolds.isBrief(hold) && ActuatorHolds.isTimed(hold);
                 long endsUs = ActuatorHolds.endsUs(hold, nowUs);
                 if (ActuatorHolds.isTimed(hold) && endsUs > nowUs) {
-                    tenure.log().keepTimeUntil(nowUs + 4 * LOOK_EVERY_US);
+                    context.log().keepTimeUntil(nowUs + 4 * LOOK_EVERY_US);
                 }
                 nextLookUs = endsUs > nowUs ? Math.min(nextLookUs, endsUs) : nextLookUs;
                 if (hold.getUndated() && device.hasTaken(hold)) {
-                    tenure.log().recordLazily(ActuatorHolds.start(hold, nowUs));
+                    context.log().recordLazily(ActuatorHolds.start(hold, nowUs));
                 } else if (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs) {
                     due.add(hold.getOp());
                     endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
@@ -81,7 +81,7 @@ public final class HoldEndings {
         endings.keySet().retainAll(due);
     }
 
-    private final class Ending implements Work.Owner {
+    private final class Ending implements TransactionSpec.Owner {
         private final Op hold;
         private final String point;
         private boolean running;
@@ -97,8 +97,8 @@ public final class HoldEndings {
         /** News from the device, such as a boot or the end of an override, cuts the pause short. */
         void tryIfDue(DeviceState device) {
             if (running
-                    || tenure.quarantine().holds(culprit())
-                    || (tenure.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
+                    || context.quarantine().holds(culprit())
+                    || (context.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
                 return;
             }
             running = true;
@@ -109,26 +109,26 @@ public final class HoldEndings {
                     .setDecision(Decision.newBuilder().setRule(Owners.TIME_IS_UP))
                     .build();
             home.begin(
-                    new Work(
+                    new TransactionSpec(
                             new Program(List.of(), List.of(release)),
                             Map.of(),
                             hold.getPriority(),
                             Limits.DEADLINE,
-                            tenure.loop().wallUs(),
+                            context.loop().wallUs(),
                             cause,
                             this),
                     null);
         }
 
         @Override
-        public Culprit.Input culprit() {
-            return Culprit.holdsOn(hold.getBag());
+        public ErrorSource.Input culprit() {
+            return ErrorSource.holdsOn(hold.getBag());
         }
 
         /** The owner may have held the output afresh meanwhile. If the device has just ended the hold, the release does no harm. */
         @Override
         public boolean stillWants() {
-            return tenure.state().device(hold.getBag()).holds().stream()
+            return context.state().device(hold.getBag()).holds().stream()
                     .map(Holding::getOp)
                     .noneMatch(now -> Ops.replaces(hold, now) && !now.equals(hold));
         }
@@ -137,7 +137,7 @@ public final class HoldEndings {
         public void ended(HomeTransaction transaction, @Nullable Decision decision) {
             running = false;
             int doublings = transaction.onlyWaited() ? 0 : Math.min(failures++, MOST_DOUBLINGS);
-            notBeforeUs = tenure.steadyUs() + (LOOK_EVERY_US << doublings);
+            notBeforeUs = context.steadyUs() + (LOOK_EVERY_US << doublings);
         }
     }
 }

@@ -11,43 +11,44 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Progress;
 
 /** The undecided transactions whose home this shard is. */
 public final class Home {
-    final Tenure tenure;
+    final LeaderContext context;
     final ShardSender peers;
     final Participant participant;
     final NameResolver meanings;
-    final Deliveries deliveries;
+    final CommitNotifier deliveries;
     final ParcelSender parcels;
     final ChannelTurns turns;
-    final Meetings meetings = new Meetings();
+    final Rendezvous rendezvous = new Rendezvous();
     final LateFailures lateFailures;
     private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 
-    public Home(Tenure tenure, ShardSender peers, Participant participant, Cells cells, Supplier<SiteMap> sites) {
-        turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
-        this.tenure = tenure;
+    public Home(
+            LeaderContext context, ShardSender peers, Participant participant, Cells cells, Supplier<SiteMap> sites) {
+        turns = new ChannelTurns(context, cells, participant::isBeingAsked);
+        this.context = context;
         this.peers = peers;
         this.participant = participant;
-        lateFailures = new LateFailures(tenure::steadyUs);
-        meanings = new NameResolver(tenure, peers, sites);
-        deliveries = new Deliveries(tenure, peers);
-        parcels = new ParcelSender(tenure, peers, deliveries, sites);
+        lateFailures = new LateFailures(context::steadyUs);
+        meanings = new NameResolver(context, peers, sites);
+        deliveries = new CommitNotifier(context, peers);
+        parcels = new ParcelSender(context, peers, deliveries, sites);
     }
 
     public NameResolver meanings() {
         return meanings;
     }
 
-    public Deliveries deliveries() {
+    public CommitNotifier deliveries() {
         return deliveries;
     }
 
@@ -81,14 +82,14 @@ public final class Home {
 
     public TxnId nextId() {
         return TxnId.newBuilder()
-                .setHome(tenure.building())
-                .setTerm(tenure.term())
+                .setHome(context.building())
+                .setTerm(context.term())
                 .setCounter(++counter)
                 .build();
     }
 
     /** Starts a transaction, which will not commit before {@code previous} has ended. */
-    public HomeTransaction begin(Work work, @Nullable HomeTransaction previous) {
+    public HomeTransaction begin(TransactionSpec work, @Nullable HomeTransaction previous) {
         HomeTransaction transaction = new HomeTransaction(this, nextId(), work, previous);
         undecided.put(transaction.id, transaction);
         transaction.start();
@@ -98,12 +99,12 @@ public final class Home {
     public void progress(String building, Progress progress) {
         Round round = round(progress.getTxn(), progress.getRound());
         if (round != null) {
-            tenure.agenda().actFor(round::culprit, () -> round.hear(building, progress));
+            context.agenda().actFor(round::culprit, () -> round.hear(building, progress));
         }
     }
 
     /** What to blame for an internal error in the transaction, or null once that has ended. */
-    public @Nullable Culprit culprit(TxnId txn) {
+    public @Nullable ErrorSource culprit(TxnId txn) {
         HomeTransaction transaction = undecided.get(txn);
         return transaction == null ? null : transaction.work.culprit();
     }
@@ -118,17 +119,17 @@ public final class Home {
     }
 
     public void tick() {
-        tenure.ticker()
+        context.ticker()
                 .briskIf(!undecided.isEmpty()
-                        || !tenure.state().deliveries().isEmpty()
-                        || !tenure.state().parcels().isEmpty());
+                        || !context.state().deliveries().isEmpty()
+                        || !context.state().parcels().isEmpty());
         List<HomeTransaction> inRounds = undecided.values().stream()
                 .filter(transaction -> transaction.round() != null)
                 .toList();
         for (HomeTransaction transaction : inRounds) {
             Round round = transaction.round();
             if (round != null) {
-                tenure.agenda().actFor(round::culprit, round::tick);
+                context.agenda().actFor(round::culprit, round::tick);
             }
         }
         turns.tick();

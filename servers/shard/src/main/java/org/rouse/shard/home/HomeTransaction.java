@@ -15,8 +15,8 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Invariants;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Lists;
@@ -35,12 +35,12 @@ import org.rouse.tuples.Value;
  */
 public final class HomeTransaction {
     final TxnId id;
-    final Work work;
-    final Caution caution;
+    final TransactionSpec work;
+    final RetryPolicy retryPolicy;
     private final Home home;
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final AttemptFacts facts;
-    private final Standing standing;
+    private final TransactionRank standing;
     private final long begunUs;
     private final RoundWait wait;
     final CourseChoice courses;
@@ -72,20 +72,20 @@ public final class HomeTransaction {
 
     private @Nullable HomeTransaction next;
 
-    HomeTransaction(Home home, TxnId id, Work work, @Nullable HomeTransaction previous) {
+    HomeTransaction(Home home, TxnId id, TransactionSpec work, @Nullable HomeTransaction previous) {
         this.home = home;
-        this.tenure = home.tenure;
+        this.context = home.context;
         this.id = id;
         this.work = work;
-        caution = new Caution(home.lateFailures, work);
-        courses = new CourseChoice(work, backtracking, caution);
-        wait = new RoundWait(tenure, this::wake);
+        retryPolicy = new RetryPolicy(home.lateFailures, work);
+        courses = new CourseChoice(work, backtracking, retryPolicy);
+        wait = new RoundWait(context, this::wake);
         this.previous = previous;
-        facts = new AttemptFacts(tenure, id, work);
-        begunUs = tenure.steadyUs();
-        standing = new Standing(work.owner().ranksFirst() ? 0 : work.sinceWallUs(), work.urgency(), id);
-        deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
-        deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
+        facts = new AttemptFacts(context, id, work);
+        begunUs = context.steadyUs();
+        standing = new TransactionRank(work.owner().ranksFirst() ? 0 : work.sinceWallUs(), work.urgency(), id);
+        deadline = context.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
+        deadlineUs = context.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {
             previous.next = this;
         }
@@ -148,11 +148,11 @@ public final class HomeTransaction {
 
     /** The task, with this transaction to blame for an error in it. */
     Runnable own(Runnable task) {
-        return () -> tenure.agenda().actFor(work::culprit, task);
+        return () -> context.agenda().actFor(work::culprit, task);
     }
 
     void start() {
-        tenure.agenda().start(rank(), own(this::beginRound));
+        context.agenda().start(rank(), own(this::beginRound));
     }
 
     @Nullable
@@ -191,11 +191,11 @@ public final class HomeTransaction {
     }
 
     int clusterVersion() {
-        return tenure.clusterVersion();
+        return context.clusterVersion();
     }
 
     long leftUs() {
-        return Math.max(0, deadlineUs - tenure.steadyUs());
+        return Math.max(0, deadlineUs - context.steadyUs());
     }
 
     boolean isFirstInLine() {
@@ -204,7 +204,7 @@ public final class HomeTransaction {
 
     /** Every line can be met. If that gives it its head start back it begins again, since a branch keeps the rank that it came with. */
     boolean regainsHeadStart() {
-        if (!standing.cameUnstuck(tenure.loop().wallUs())) {
+        if (!standing.cameUnstuck(context.loop().wallUs())) {
             return false;
         }
         repeatRound();
@@ -221,7 +221,7 @@ public final class HomeTransaction {
     /** Every early line is bound, and the devices are about to be asked. */
     void voting(boolean hasDevices) {
         worthRecording = true;
-        home.meetings.used(work);
+        home.rendezvous.used(work);
         if (wasMeeting && !met && work.isRule()) {
             met = true;
             setDeadline(work.deadline().toNanos() / 1000);
@@ -252,7 +252,7 @@ public final class HomeTransaction {
     /** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         if (why.getBreakerOpen()) {
-            caution.metAnOpenBreaker();
+            retryPolicy.metAnOpenBreaker();
             courses.repeat();
             endRound();
             start();
@@ -263,7 +263,7 @@ public final class HomeTransaction {
         }
         boolean inWhen = script.isInWhen(step);
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
-        caution.stopped(script, why, step, takes() != null);
+        retryPolicy.stopped(script, why, step, takes() != null);
         courses.learnFrom(why, home.meanings::isDevice);
         obstacle = courses.current().trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
@@ -281,17 +281,17 @@ public final class HomeTransaction {
                 && step >= 0
                 && !inWhen
                 && (courses.current().trial || !choices.isEmpty())) {
-            backtracking.refuted(requireNonNull(round).refutation(step));
+            backtracking.refuted(requireNonNull(round).refutedRound(step));
         }
         endRound();
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
             courses.repeat();
             awaitTurnToSearch();
         } else if (why.getStatus() == Progress.Status.UNREADY) {
-            caution.waits();
+            retryPolicy.waits();
             meet(script, why);
             await(RoundWait.forBag(script, why));
-        } else if (why.getFailedRoundDiffers() && caution.keepsFindingDifferences()) {
+        } else if (why.getFailedRoundDiffers() && retryPolicy.keepsFindingDifferences()) {
             await(RoundWait.BRIEFLY);
         } else if (why.getStatus() != Progress.Status.UNMET) {
             backtracking.rewind();
@@ -318,7 +318,7 @@ public final class HomeTransaction {
             case ROUND -> start();
             case AWAIT_TURN_TO_SEARCH -> awaitTurnToSearch();
             case AWAIT_TUPLES -> {
-                caution.waits();
+                retryPolicy.waits();
                 await(RoundWait.forTuples(
                         requireNonNullElse(work.program().script, latest), latest, courses.isOnTheFirst()));
             }
@@ -377,12 +377,12 @@ public final class HomeTransaction {
                 return;
             }
             if (bindsAsWritten) {
-                script = script.asWritten(tenure.building());
+                script = script.asWritten(context.building());
             } else if (Lists.any(script.bagsOutOfOrder(), home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
-            boolean dry = !passedDryRound && home.meetings.needsDryRound(work, script);
-            boolean allEarly = dry || caution.bindsAllEarly() || courses.current().trial;
+            boolean dry = !passedDryRound && home.rendezvous.needsDryRound(work, script);
+            boolean allEarly = dry || retryPolicy.bindsAllEarly() || courses.current().trial;
             passedDryRound = false;
             Round started = new Round(home, this, allEarly ? script.allEarly() : script, ++rounds, dry);
             round = started;
@@ -391,7 +391,7 @@ public final class HomeTransaction {
     }
 
     private void awaitTurnToSearch() {
-        caution.waits();
+        retryPolicy.waits();
         await(RoundWait.forTurnToSearch(id));
     }
 
@@ -408,7 +408,7 @@ public final class HomeTransaction {
             home.participant.summon(script.homeBags(), work.urgency());
         }
         if (why.getPatienceMs() > 0) {
-            home.meetings.sought(work);
+            home.rendezvous.sought(work);
         }
         if (why.getPatienceMs() > 0 && work.isRule() && !wasMeeting && !reachedDevices) {
             wasMeeting = true;
@@ -426,7 +426,7 @@ public final class HomeTransaction {
         if (onNews) {
             backtracking.hearNews();
         }
-        standing.lookAgain(tenure.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
+        standing.lookAgain(context.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
         start();
     }
 
@@ -444,13 +444,13 @@ public final class HomeTransaction {
 
     private void setDeadline(long inUs) {
         deadline.cancel();
-        deadline = tenure.agenda().after(inUs, own(this::expire));
-        deadlineUs = tenure.steadyUs() + inUs;
+        deadline = context.agenda().after(inUs, own(this::expire));
+        deadlineUs = context.steadyUs() + inUs;
     }
 
     private void expire() {
         if (!ended) {
-            caution.ranOutOfTime();
+            retryPolicy.ranOutOfTime();
             abort(obstacle());
         }
     }
@@ -462,7 +462,7 @@ public final class HomeTransaction {
     private void finish(@Nullable Decision decision) {
         Invariants.check(!ended, "a transaction has one outcome");
         if (decision != null) {
-            tenure.trace().decided(decision, work.sinceWallUs(), reachedDevices);
+            context.trace().decided(decision, work.sinceWallUs(), reachedDevices);
         }
         ended = true;
         deadline.cancel();
@@ -481,7 +481,7 @@ public final class HomeTransaction {
         if (next != null) {
             HomeTransaction follower = next;
             follower.previous = previous;
-            tenure.agenda().soon(follower.own(follower::resume));
+            context.agenda().soon(follower.own(follower::resume));
         }
         work.owner().ended(this, decision);
     }

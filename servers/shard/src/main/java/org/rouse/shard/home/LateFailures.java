@@ -19,7 +19,7 @@ final class LateFailures {
         this.steadyUs = steadyUs;
     }
 
-    void add(Work work) {
+    void add(TransactionSpec work) {
         failedUs.remove(work.causeOfAllCourses());
         for (Iterator<Long> oldest = failedUs.values().iterator(); oldest.hasNext(); oldest.remove()) {
             if (isRecent(oldest.next()) && failedUs.size() < MOST_RULES) {
@@ -29,7 +29,7 @@ final class LateFailures {
         failedUs.put(work.causeOfAllCourses(), steadyUs.getAsLong());
     }
 
-    boolean hasAny(Work work) {
+    boolean hasAny(TransactionSpec work) {
         Long atUs = failedUs.get(work.causeOfAllCourses());
         return atUs != null && isRecent(atUs);
     }

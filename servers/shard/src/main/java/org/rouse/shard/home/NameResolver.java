@@ -19,8 +19,8 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SiteMap;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Describe;
 import org.rouse.shard.proto.Described;
 import org.rouse.shard.proto.Meaning;
@@ -33,7 +33,7 @@ public final class NameResolver {
     private static final long BELIEVED_FOR_US = 1_000_000;
     private static final int MOST_REMEMBERED = 50_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final ShardSender peers;
     private final Supplier<SiteMap> siteMap;
     private final Map<String, Heard> heard = new HashMap<>();
@@ -50,9 +50,9 @@ public final class NameResolver {
 
     record Invalid(String bag, String why) implements Result {}
 
-    NameResolver(Tenure tenure, ShardSender peers, Supplier<SiteMap> siteMap) {
+    NameResolver(LeaderContext context, ShardSender peers, Supplier<SiteMap> siteMap) {
         this.siteMap = siteMap;
-        this.tenure = tenure;
+        this.context = context;
         this.peers = peers;
     }
 
@@ -72,8 +72,8 @@ public final class NameResolver {
         }
         described
                 .getMeaningsList()
-                .forEach(meaning -> heard.put(meaning.getName(), new Heard(meaning, tenure.steadyUs())));
-        tenure.wakeups().signal(building);
+                .forEach(meaning -> heard.put(meaning.getName(), new Heard(meaning, context.steadyUs())));
+        context.wakeups().signal(building);
     }
 
     /** Whether the bag is a device, as far as this shard has heard. */
@@ -81,17 +81,17 @@ public final class NameResolver {
         Heard known = heard.get(bag);
         return known != null
                 ? !known.meaning.getStore()
-                : tenure.plan().devices().containsKey(bag);
+                : context.plan().devices().containsKey(bag);
     }
 
     Result lookUp(Program program) {
-        long version = tenure.plan().source().getVersion();
+        long version = context.plan().source().getVersion();
         SiteMap sites = program.acrossSites
                 ? SiteMap.FLAT
                 : SitesWithBacklog.of(
                         siteMap.get(),
-                        tenure.building(),
-                        tenure.state().parcels().buildings());
+                        context.building(),
+                        context.state().parcels().buildings());
         if (program.script != null && program.siteVersion == version && program.sites.equals(sites)) {
             return new Known(program.script);
         }
@@ -100,7 +100,7 @@ public final class NameResolver {
         List<Line> lines = new ArrayList<>(program.when);
         lines.addAll(program.actions);
         // A rule of the plan before may still lock at a building that has only just moved.
-        Predicate<Line> isSent = line -> sites.isSentFrom(tenure.building(), line)
+        Predicate<Line> isSent = line -> sites.isSentFrom(context.building(), line)
                 && lines.stream()
                         .noneMatch(other ->
                                 other instanceof Line.Seek seek && seek.bag().equals(line.bag()));
@@ -109,8 +109,8 @@ public final class NameResolver {
             if (name == null || meanings.containsKey(name) || isSent.test(line)) {
                 continue;
             }
-            String building = Script.building(tenure.building(), name);
-            Meaning meaning = building.equals(tenure.building()) ? own(name) : remembered(name);
+            String building = Script.building(context.building(), name);
+            Meaning meaning = building.equals(context.building()) ? own(name) : remembered(name);
             if (meaning == null && !peers.exists(building)) {
                 return new Invalid(name, "there is no building " + Names.quoted(building));
             } else if (meaning == null) {
@@ -155,7 +155,7 @@ public final class NameResolver {
             }
         }
         Script script = Script.of(
-                tenure.building(),
+                context.building(),
                 program.when,
                 actions,
                 isSent,
@@ -202,11 +202,11 @@ public final class NameResolver {
             return null;
         }
         boolean perishable = Glob.isGlob(name) || standsForNothing(known.meaning);
-        return perishable && tenure.steadyUs() - known.atUs > BELIEVED_FOR_US ? null : known.meaning;
+        return perishable && context.steadyUs() - known.atUs > BELIEVED_FOR_US ? null : known.meaning;
     }
 
     private Meaning own(String name) {
-        Plan plan = tenure.plan();
+        Plan plan = context.plan();
         Meaning.Builder meaning =
                 Meaning.newBuilder().setName(name).setStore(plan.stores().contains(name));
         if (plan.devices().containsKey(name)) {

@@ -15,8 +15,8 @@ import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Receipt;
 import org.rouse.rules.Limits;
 import org.rouse.rules.SiteMap;
-import org.rouse.shard.leading.Culprit;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Shipment;
@@ -24,7 +24,7 @@ import org.rouse.shard.state.Ops;
 
 /** Carries out the parcels that come from other sites, in each sender's order, with a follow-up for each. */
 public final class ParcelReceiver {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Home home;
     private final ObjIntConsumer<Decision> onCascade;
     private final RemovedBags removedBags;
@@ -44,15 +44,16 @@ public final class ParcelReceiver {
     private record Unpacking(Shipment shipment, Iterator<Parcel> rest) {}
 
     /** {@code onCascade} is told of each commit that a firing has led to, with the length of that firing's row. */
-    public ParcelReceiver(Tenure tenure, Home home, ObjIntConsumer<Decision> onCascade, RemovedBags removedBags) {
+    public ParcelReceiver(
+            LeaderContext context, Home home, ObjIntConsumer<Decision> onCascade, RemovedBags removedBags) {
         this.removedBags = removedBags;
-        this.tenure = tenure;
+        this.context = context;
         this.home = home;
         this.onCascade = onCascade;
     }
 
     public void receive(String sender, Shipment shipment) {
-        if (!tenure.isPaused()
+        if (!context.isPaused()
                 && unpacking.putIfAbsent(
                                 sender,
                                 new Unpacking(
@@ -66,7 +67,7 @@ public final class ParcelReceiver {
         Iterator<Parcel> rest = requireNonNull(unpacking.get(sender)).rest;
         while (rest.hasNext()) {
             Parcel parcel = rest.next();
-            if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
+            if (parcel.getNumber() <= context.state().parcels().receivedFrom(sender)) {
                 continue;
             }
             Decided cause = Decided.newBuilder()
@@ -91,24 +92,26 @@ public final class ParcelReceiver {
     private boolean mayYetCome(String bag, String sender) {
         long sendersVersion = requireNonNull(unpacking.get(sender)).shipment.getSiteVersion();
         SiteMap sites = home.meanings().sites();
-        return !tenure.plan().stores().contains(bag)
+        return !context.plan().stores().contains(bag)
                 && (sites.version() < sendersVersion || sites.isStoreBag(bag) || removedBags.isWaiting());
     }
 
     /** A building whose bags are full leaves the parcels with their sender. */
     private boolean mayTake(Parcel parcel) {
-        return tenure.heap().tuples().permits(tenure.building(), tenure.state().ownHeapBytes())
-                && (tenure.quarantine().isEmpty()
-                        || !tenure.quarantine()
-                                .holds(Culprit.stagesOf(parcel.getStage().getTxn())));
+        return context.heapLimits()
+                        .tuples()
+                        .permits(context.building(), context.state().ownHeapBytes())
+                && (context.quarantine().isEmpty()
+                        || !context.quarantine()
+                                .holds(ErrorSource.stagesOf(parcel.getStage().getTxn())));
     }
 
     private void begin(Parcel parcel, List<Op> ops, Decided cause) {
         String sender = cause.getReceipt().getBuilding();
-        Work.Owner owner = new Work.Owner() {
+        TransactionSpec.Owner owner = new TransactionSpec.Owner() {
             @Override
-            public Culprit culprit() {
-                return Culprit.stagesOf(parcel.getStage().getTxn());
+            public ErrorSource culprit() {
+                return ErrorSource.stagesOf(parcel.getStage().getTxn());
             }
 
             @Override
@@ -121,17 +124,17 @@ public final class ParcelReceiver {
                     onCascade.accept(decision, parcel.getCascade());
                 }
                 // A turn of its own for each, so that a backlog holds up no firing.
-                tenure.agenda().after(0, () -> unpackNext(sender));
+                context.agenda().after(0, () -> unpackNext(sender));
             }
         };
         Program program = new Program(List.of(), ops.stream().map(Ops::line).toList());
         home.begin(
-                new Work(
+                new TransactionSpec(
                         program,
                         Map.of(),
                         parcel.getUrgency(),
                         Limits.DEADLINE,
-                        tenure.loop().wallUs(),
+                        context.loop().wallUs(),
                         cause,
                         owner),
                 null);
@@ -140,10 +143,10 @@ public final class ParcelReceiver {
     private void finish(String sender) {
         PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0);
         for (Parcel parcel : requireNonNull(unpacking.remove(sender)).shipment.getParcelsList()) {
-            if (parcel.getNumber() <= tenure.state().parcels().receivedFrom(sender)) {
+            if (parcel.getNumber() <= context.state().parcels().receivedFrom(sender)) {
                 receipt.setReceipt(parcel.getNumber());
             }
         }
-        tenure.log().afterCommit(() -> home.peers.send(sender, receipt));
+        context.log().afterCommit(() -> home.peers.send(sender, receipt));
     }
 }

@@ -10,8 +10,8 @@ import org.rouse.messages.proto.Receipt;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.SiteMap;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.state.Parcels;
@@ -22,18 +22,18 @@ public final class ParcelSender {
     private static final int MOST_BYTES = 64 << 10;
     private static final long REPEAT_AFTER_US = 1_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final ShardSender peers;
-    private final Deliveries deliveries;
+    private final CommitNotifier deliveries;
     private final Supplier<SiteMap> sites;
     private final Map<String, Awaited> awaited = new TreeMap<>();
 
     /** A shipment with no receipt. {@code sinceUs} is when the last one came, or the first parcel was sent. */
     private record Awaited(long sinceUs, long sentUs) {}
 
-    ParcelSender(Tenure tenure, ShardSender peers, Deliveries deliveries, Supplier<SiteMap> sites) {
+    ParcelSender(LeaderContext context, ShardSender peers, CommitNotifier deliveries, Supplier<SiteMap> sites) {
         this.sites = sites;
-        this.tenure = tenure;
+        this.context = context;
         this.peers = peers;
         this.deliveries = deliveries;
     }
@@ -48,30 +48,30 @@ public final class ParcelSender {
     /** Safety may go a quarter further, as in a full bag. */
     boolean hasRoomFor(Urgency urgency) {
         long bytes = parcels().heapBytes();
-        tenure.heap().parcels().use(tenure.building(), bytes);
-        return tenure.heap()
+        context.heapLimits().parcels().use(context.building(), bytes);
+        return context.heapLimits()
                 .parcels()
-                .permits(tenure.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
+                .permits(context.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
     }
 
     public void received(String building, long number) {
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
-        if (!tenure.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
-            tenure.log()
+        if (!context.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
+            context.log()
                     .record(Fact.newBuilder()
                             .setParcelsDelivered(
                                     Receipt.newBuilder().setBuilding(building).setNumber(number)));
-            tenure.heap().parcels().use(tenure.building(), parcels().heapBytes());
+            context.heapLimits().parcels().use(context.building(), parcels().heapBytes());
             awaited.remove(building);
             sendWhatIsDue();
         }
     }
 
     void sendWhatIsDue() {
-        if (parcels().isEmpty() || tenure.isPaused()) {
+        if (parcels().isEmpty() || context.isPaused()) {
             return;
         }
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         for (String building : List.copyOf(parcels().buildings())) {
             Awaited last = awaited.get(building);
             if (last == null || nowUs - last.sentUs >= REPEAT_AFTER_US) {
@@ -82,14 +82,14 @@ public final class ParcelSender {
     }
 
     void tick() {
-        for (Stage stage : parcels().isEmpty() || tenure.isPaused()
+        for (Stage stage : parcels().isEmpty() || context.isPaused()
                 ? List.<Stage>of()
                 : parcels().heldStages()) {
             if (deliveries.openStage(stage.getTxn()) >= stage.getNumber()) {
-                tenure.log()
+                context.log()
                         .record(Fact.newBuilder()
                                 .setParcelsReleased(
-                                        Parcel.newBuilder().setStage(stage).setNumber(tenure.uniqueId())));
+                                        Parcel.newBuilder().setStage(stage).setNumber(context.uniqueId())));
             }
         }
         sendWhatIsDue();
@@ -100,7 +100,7 @@ public final class ParcelSender {
         PeerMessage.Builder message = PeerMessage.newBuilder();
         message.getShipmentBuilder()
                 .setSiteVersion(
-                        Math.max(sites.get().version(), tenure.plan().source().getVersion()));
+                        Math.max(sites.get().version(), context.plan().source().getVersion()));
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
         for (int count = 0, bytes = 0;
                 queued.hasNext() && count < (isRepeat ? 1 : MOST_PARCELS) && bytes < MOST_BYTES;
@@ -109,11 +109,11 @@ public final class ParcelSender {
             bytes += parcel.getSerializedSize();
             message.getShipmentBuilder().addParcels(parcel);
         }
-        tenure.log()
+        context.log()
                 .afterCommit(isRepeat ? () -> peers.sendAgain(building, message) : () -> peers.send(building, message));
     }
 
     private Parcels parcels() {
-        return tenure.state().parcels();
+        return context.state().parcels();
     }
 }

@@ -47,7 +47,7 @@ public final class Program {
     boolean needsVotes;
 
     /** What an attempt that ran out of time has left to the next. */
-    Stilling leftOver = Stilling.NONE;
+    SearchLockRequests leftOver = SearchLockRequests.NONE;
 
     public Program(List<Line> when, List<Line> actions) {
         this(when, actions, null, false, null);

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.Invariants;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
@@ -28,10 +28,10 @@ import org.rouse.shard.state.Ops;
 final class Round {
     final int number;
     private final Home home;
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final HomeTransaction transaction;
     private final Script script;
-    private final Shares shares;
+    private final BranchHandles shares;
     private final RoundValues values;
     private final RoundRequests requests;
     private final List<Integer> stepsDone = new ArrayList<>();
@@ -53,20 +53,20 @@ final class Round {
     Round(Home home, HomeTransaction transaction, Script script, int number, boolean dry) {
         afterScouting = dry ? RoundState.BINDING_DRY : RoundState.MATCHING;
         this.home = home;
-        this.tenure = home.tenure;
+        this.context = home.context;
         this.transaction = transaction;
         this.script = script;
         this.number = number;
-        resume = () -> tenure.agenda().soon(transaction.own(this::proceed));
-        shares = new Shares(home, transaction.id, number);
+        resume = () -> context.agenda().soon(transaction.own(this::proceed));
+        shares = new BranchHandles(home, transaction.id, number);
         values = new RoundValues(transaction.courses.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
-        unprobed = transaction.caution.probes()
+        unprobed = transaction.retryPolicy.probes()
                 ? script.steps().stream().map(Script.Step::building).distinct().iterator()
                 : Collections.emptyIterator();
-        scoutedEnd = home.meetings.wasInVain(transaction.work) ? script.scoutable() : 0;
+        scoutedEnd = home.rendezvous.wasInVain(transaction.work) ? script.scoutable() : 0;
         int steps = script.steps().size();
-        if (transaction.caution.rehearsesAll()) {
+        if (transaction.retryPolicy.rehearsesAll()) {
             nextRehearsal = script.early();
             rehearsalsEnd = script.firstToRevisitABag();
         } else {
@@ -82,12 +82,12 @@ final class Round {
     }
 
     @Nullable
-    Culprit culprit() {
+    ErrorSource culprit() {
         return transaction.work.culprit();
     }
 
     /** What the round has read that shows this step to be unmet. */
-    Refutation refutation(int step) {
+    RefutedRound refutedRound(int step) {
         return kept(
                 script.linkedTo(step).stream()
                         .filter(index -> index == step || stepsDone.contains(index))
@@ -96,7 +96,7 @@ final class Round {
     }
 
     /** What a trial has read that shows all its lines to be met. */
-    Refutation choice() {
+    RefutedRound choice() {
         return kept(
                 IntStream.range(script.whenSteps(), script.steps().size())
                         .boxed()
@@ -104,8 +104,8 @@ final class Round {
                 true);
     }
 
-    private Refutation kept(List<Integer> steps, boolean chose) {
-        return Refutation.of(
+    private RefutedRound kept(List<Integer> steps, boolean chose) {
+        return RefutedRound.of(
                 script,
                 steps,
                 chose,
@@ -119,9 +119,9 @@ final class Round {
         if (state.isOver() || shares.isAnyAwaited()) {
             return;
         }
-        if (VoteFreshness.isTooSlow(tenure.log(), state) && shares.anySenses()) {
+        if (VoteFreshness.isTooSlow(context.log(), state) && shares.anySenses()) {
             // No sensor could vouch for the room at the commit, so none is woken or kept locked.
-            stop(RoundStops.slowLog(tenure.building()), -1);
+            stop(RoundStops.slowLog(context.building()), -1);
         } else if (!state.restsOnVotes() || mayGoOnFromItsVotes()) {
             act();
         }
@@ -196,7 +196,7 @@ final class Round {
         } else {
             state = state.to(RoundState.BINDING_EARLY);
             transaction.voting(true);
-            for (Share share : shares.all()) {
+            for (BranchHandle share : shares.all()) {
                 if (share.pins) {
                     requests.ask(share, -1, Advance.Goal.VOTE);
                 }
@@ -235,7 +235,7 @@ final class Round {
     }
 
     void hear(String building, Progress progress) {
-        Share share = shares.get(building);
+        BranchHandle share = shares.get(building);
         if (state.isOver() || share == null) {
             return;
         }
@@ -256,19 +256,19 @@ final class Round {
     }
 
     void sendWhatWaitedForTheLog() {
-        shares.all().forEach(Share::send);
+        shares.all().forEach(BranchHandle::send);
     }
 
     /** Reassures a branch that has asked whether the round still runs. */
     void repeat(String building) {
-        Share share = shares.get(building);
+        BranchHandle share = shares.get(building);
         if (share != null) {
             share.repeat();
         }
     }
 
     void tick() {
-        for (Share share : shares.all()) {
+        for (BranchHandle share : shares.all()) {
             if (!share.repeatIfUnanswered()) {
                 home.peers.suspect(share.building);
                 stop(RoundStops.silence(share.building), -1);
@@ -297,20 +297,20 @@ final class Round {
             home.parcels.sendWhatIsDue();
         }
         if (transaction.work.urgency() == Urgency.SAFETY) {
-            tenure.log().hurryForSafety();
+            context.log().hurryForSafety();
         } else if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
-            tenure.log().hurry();
+            context.log().hurry();
         }
     }
 
     private void end(RoundState last) {
         state = state.to(last);
         if (!script.otherBuildings().isEmpty()) {
-            tenure.wakeups().signal(Protos.text(transaction.id));
+            context.wakeups().signal(Protos.text(transaction.id));
         }
     }
 
-    private void done(Share share, Progress progress) {
+    private void done(BranchHandle share, Progress progress) {
         share.done(resume);
         requests.found(progress);
         if (share.isHome() && state.restsOnVotes() && share.request.getGoal() == Advance.Goal.VOTE) {
@@ -348,8 +348,8 @@ final class Round {
     private void gatherVotes() {
         List<Effect> taken = new ArrayList<>(1);
         boolean hasDevices = false;
-        for (Share share : shares.all()) {
-            share.takes.forEach(take -> taken.add(Ops.effect(take, tenure.plan())));
+        for (BranchHandle share : shares.all()) {
+            share.takes.forEach(take -> taken.add(Ops.effect(take, context.plan())));
             hasDevices |= share.holds && share.progress.getHasDevices();
         }
         takes = taken;
@@ -358,7 +358,7 @@ final class Round {
             requests.restOn(transaction.backtracking.refutations());
         }
         transaction.voting(hasDevices);
-        for (Share share : shares.all()) {
+        for (BranchHandle share : shares.all()) {
             if (share.holds && endsWithItsVotes(share)) {
                 requests.askTwo(share, -1, Advance.Goal.VOTE, nextStep++, Advance.Goal.PREPARE);
             } else if (share.holds) {
@@ -392,14 +392,14 @@ final class Round {
     private boolean awaitsFeed() {
         String building = shares.firstAheadOfItsFeed(script);
         if (building != null) {
-            tenure.wakeups().add(building, resume);
+            context.wakeups().add(building, resume);
         }
         return building != null;
     }
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
     private boolean awaitsEarlierBranches() {
-        for (Share share : shares.all()) {
+        for (BranchHandle share : shares.all()) {
             if (share.awaitsEarlierRounds()) {
                 if (share.restsOnARoundThatLetGo()) {
                     stop(RoundStops.earlierRoundLetGo(), -1);
@@ -412,19 +412,19 @@ final class Round {
 
     private long oldestVoteUs() {
         return VoteFreshness.oldestUs(
-                tenure.log(),
+                context.log(),
                 state,
                 nextStep == script.early() && nextStep < script.steps().size());
     }
 
     /** The log may have become slow while the shard was at rest. */
     private boolean awaitsTimingOfTheLog() {
-        if (tenure.log().wasTimedLately() || !shares.anySenses()) {
+        if (context.log().wasTimedLately() || !shares.anySenses()) {
             return false;
         }
-        tenure.log()
-                .afterBarrier(() -> tenure.agenda().soon(() -> tenure.agenda().actFor(this::culprit, this::proceed)));
-        tenure.log().hurry();
+        context.log()
+                .afterBarrier(() -> context.agenda().soon(() -> context.agenda().actFor(this::culprit, this::proceed)));
+        context.log().hurry();
         return true;
     }
 
@@ -437,7 +437,7 @@ final class Round {
      * Whether the next step is that shard's last, and waits for nothing but that shard's votes. That shard then has the events too,
      * and itself keeps the rule's firings in order.
      */
-    private boolean endsWithItsVotes(Share share) {
+    private boolean endsWithItsVotes(BranchHandle share) {
         return takesTwoAtOnce(share.building, nextStep)
                 && !script.visits(share.building, nextStep + 1)
                 && shares.all().stream().noneMatch(other -> other.holds && other != share);
@@ -466,8 +466,8 @@ final class Round {
         requests.ask(shareFor(step, goal), step, goal);
     }
 
-    private Share shareFor(int step, Advance.Goal goal) {
-        Share share = shares.open(buildingOf(step));
+    private BranchHandle shareFor(int step, Advance.Goal goal) {
+        BranchHandle share = shares.open(buildingOf(step));
         share.holds |= goal != Advance.Goal.REHEARSE;
         if (step == script.early() - 1 && !share.isHome() && script.width() > 0 && transaction.work.isRule()) {
             // The log works while the request travels. A client's request stays out of it, so a new leader can start it
@@ -494,6 +494,6 @@ final class Round {
     }
 
     private boolean isHome(String building) {
-        return building.equals(tenure.building());
+        return building.equals(context.building());
     }
 }

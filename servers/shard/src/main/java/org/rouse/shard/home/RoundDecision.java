@@ -24,10 +24,10 @@ final class RoundDecision {
     }
 
     /** Commits the transaction, stops the round, or asks the home's own branch again. */
-    void take(Shares shares, RoundRequests requests) {
+    void take(BranchHandles shares, RoundRequests requests) {
         List<Op> ops = new ArrayList<>();
         List<List<WatchedWrite>> watched = new ArrayList<>();
-        for (Share share : shares.all()) {
+        for (BranchHandle share : shares.all()) {
             if (share.mayHaveAnExpiredEvent()) {
                 fail(share.progress.getExpiringBag(), "the event expired before the decision");
                 return;
@@ -40,7 +40,7 @@ final class RoundDecision {
                     return;
                 }
                 ops.addAll(own);
-                watched.add(SpreadCommits.watchedWrites(home.tenure.plan(), own));
+                watched.add(SpreadCommits.watchedWrites(home.context.plan(), own));
             } else {
                 Invariants.check(
                         !share.holds || share.isPrepared(),
@@ -61,7 +61,7 @@ final class RoundDecision {
 
     /** Adds the puts at other sites. Returns false if the transaction has had to abort instead. */
     private boolean addFarPuts(List<Op> ops) {
-        String why = "too much of " + home.tenure.building()
+        String why = "too much of " + home.context.building()
                 + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
         try {
             if (home.parcels.hasRoomFor(transaction.work.urgency())) {

@@ -25,7 +25,7 @@ final class RoundRequests {
     private final LongSupplier oldestVoteUs;
 
     /** What the shards have to check again before the commit. It is known once the early steps are bound. */
-    private List<Refutation> refutations = List.of();
+    private List<RefutedRound> refutations = List.of();
 
     /**
      * Whether requests still ask for the searched bags to be kept still. Once the shards have checked the failed rounds,
@@ -51,12 +51,12 @@ final class RoundRequests {
         this.oldestVoteUs = oldestVoteUs;
     }
 
-    void restOn(List<Refutation> failedRounds) {
+    void restOn(List<RefutedRound> failedRounds) {
         refutations = failedRounds;
         searching = false;
     }
 
-    void ask(Share share, int step, Advance.Goal goal) {
+    void ask(BranchHandle share, int step, Advance.Goal goal) {
         share.ask(advance(share, step, goal).build(), step, lines(step));
         sendIfItMay(share, step);
     }
@@ -65,9 +65,9 @@ final class RoundRequests {
      * Asks again each shard whose sensors' votes have aged, or whose commands lack the newest values. The shard knows which sensors to
      * ask. Returns whether any shard was asked.
      */
-    boolean renewOldVotes(Collection<Share> shares) {
+    boolean renewOldVotes(Collection<BranchHandle> shares) {
         boolean asked = false;
-        for (Share share : shares) {
+        for (BranchHandle share : shares) {
             // A shard that is between two late steps renews its votes with the last of them.
             boolean renews = share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE && share.progress.getSenses();
             if (share.outdated || (renews && share.voteAgeUs() > oldestVoteUs.getAsLong())) {
@@ -79,7 +79,7 @@ final class RoundRequests {
     }
 
     /** Asks a shard about the culprit of the rule's last failed round. */
-    void probe(Share share) {
+    void probe(BranchHandle share) {
         share.ask(
                 advance(share, -1, Advance.Goal.REHEARSE)
                         .clearStills()
@@ -106,19 +106,19 @@ final class RoundRequests {
     }
 
     /** Rehearses a step without meeting any device for it, or pinning any reading. */
-    void scout(Share share, int step) {
+    void scout(BranchHandle share, int step) {
         Advance.Builder request = advance(share, step, Advance.Goal.REHEARSE);
         share.ask(request.clearSent().setMeetsNobody(true).build(), step, lines(step));
         sendIfItMay(share, step);
     }
 
     /** Binds a step without meeting any device for it. */
-    void bindDry(Share share, int step) {
+    void bindDry(BranchHandle share, int step) {
         share.ask(advance(share, step, Advance.Goal.BIND).setMeetsNobody(true).build(), step, lines(step));
         sendIfItMay(share, step);
     }
 
-    void askTwo(Share share, int firstStep, Advance.Goal firstGoal, int step, Advance.Goal goal) {
+    void askTwo(BranchHandle share, int firstStep, Advance.Goal firstGoal, int step, Advance.Goal goal) {
         Advance first = advance(share, firstStep, firstGoal).build();
         share.firstStep = firstStep;
         share.ask(
@@ -132,7 +132,7 @@ final class RoundRequests {
     }
 
     /** Another shard's devices lock only for a transaction that the home's log knows of. */
-    private void sendIfItMay(Share share, int step) {
+    private void sendIfItMay(BranchHandle share, int step) {
         if (step >= 0 || !share.progress.getHasDevices() || transaction.isInTheLog()) {
             share.send();
         }
@@ -148,7 +148,7 @@ final class RoundRequests {
         return step < 0 ? List.of() : script.steps().get(step).lines();
     }
 
-    private Advance.Builder advance(Share share, int step, Advance.Goal goal) {
+    private Advance.Builder advance(BranchHandle share, int step, Advance.Goal goal) {
         Advance.Builder request = Advance.newBuilder()
                 .setTxn(transaction.id)
                 .setRound(round)
@@ -166,8 +166,8 @@ final class RoundRequests {
                 .setOnReadings(transaction.work.owner().isOnReadings())
                 .setDerives(transaction.work.owner().derives())
                 .setExplained(!transaction.work.cause().getDecision().getWhy().isBlank())
-                .setWouldProbe(!transaction.caution.probes())
-                .setProbed(transaction.caution.probes())
+                .setWouldProbe(!transaction.retryPolicy.probes())
+                .setProbed(transaction.retryPolicy.probes())
                 .setFinding(probed.getFinding())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
@@ -197,7 +197,7 @@ final class RoundRequests {
                 && !share.rechecks
                 && !script.visits(share.building, step < 0 ? script.early() : step + 1)) {
             share.rechecks = true;
-            FailedRounds failed = Refutation.in(share.building, refutations, Bindings.read(values.bound()));
+            FailedRounds failed = RefutedRound.in(share.building, refutations, Bindings.read(values.bound()));
             if (failed.getRoundsCount() > 0) {
                 request.setFailed(failed);
             }

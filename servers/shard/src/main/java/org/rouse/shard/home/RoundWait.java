@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 
 /** A transaction's wait between two rounds, in which it holds nothing. News ends it, or else a poll, since not all news comes here. */
@@ -18,7 +18,7 @@ final class RoundWait {
 
     static final Awaited BRIEFLY = new Awaited(List.of(), POLL_OTHER_SHARD_US);
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Listener listener;
 
     // It is a field because Wakeups removes a task by its identity.
@@ -35,8 +35,8 @@ final class RoundWait {
         void woken(boolean byNews);
     }
 
-    RoundWait(Tenure tenure, Listener listener) {
-        this.tenure = tenure;
+    RoundWait(LeaderContext context, Listener listener) {
+        this.context = context;
         this.listener = listener;
     }
 
@@ -73,15 +73,15 @@ final class RoundWait {
 
     void begin(Awaited awaited) {
         watched = awaited.names;
-        watched.forEach(name -> tenure.wakeups().add(name, onNews));
-        poll = tenure.agenda().after(awaited.pollUs, () -> wake(false));
+        watched.forEach(name -> context.wakeups().add(name, onNews));
+        poll = context.agenda().after(awaited.pollUs, () -> wake(false));
     }
 
     void end() {
         if (poll != null) {
             poll.cancel();
             poll = null;
-            watched.forEach(name -> tenure.wakeups().remove(name, onNews));
+            watched.forEach(name -> context.wakeups().remove(name, onNews));
         }
     }
 

@@ -127,16 +127,17 @@ record Script(
                 otherBuildings.add(building);
             }
         }
-        Phases phases = new Phases(when, lines.subList(when.size(), lines.size()), devices, queuesOf);
+        BindingPhases bindingPhases =
+                new BindingPhases(when, lines.subList(when.size(), lines.size()), devices, queuesOf);
 
         List<Step> steps = new ArrayList<>();
         cut(home, when, true, steps);
-        cut(home, phases.early(), false, steps);
+        cut(home, bindingPhases.early(), false, steps);
         int early = steps.size();
         // Other shards go first, so that a counter at home is never held while one of them is slow or leaderless.
-        List<Line> atHome = phases.lateAndClearOf(
+        List<Line> atHome = bindingPhases.lateAndClearOf(
                 bag -> !otherBuildings.isEmpty() && !building(home, bag).equals(home));
-        cut(home, phases.lateApartFrom(atHome), false, steps);
+        cut(home, bindingPhases.lateApartFrom(atHome), false, steps);
         cut(home, atHome, false, steps);
         Script phased = new Script(
                 lines,

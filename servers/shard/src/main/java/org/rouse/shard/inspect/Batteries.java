@@ -4,14 +4,14 @@ import java.time.LocalDate;
 import java.util.Map;
 import java.util.Optional;
 import org.rouse.messages.Figures;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.BatteryLabel;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.tracing.Usage;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.tracing.DeviceUsage;
 
 /** Devices do not report their charge, so it is estimated from the parts and samples that this leader has counted. */
 public final class Batteries {
@@ -24,12 +24,12 @@ public final class Batteries {
 
     /** A plan gives a device on the mains the allowance of a radio that never sleeps. */
     static boolean powers(DeviceSpec device) {
-        return !Wiring.isWired(device) && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
+        return !WiredSpecs.isWired(device) && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
     }
 
-    public static BatteryRow row(Tenure tenure, DeviceSpec device) {
-        Usage usage = tenure.trace().usage(device.getName());
-        long countedS = tenure.trace().countedUs() / 1_000_000;
+    public static BatteryRow row(LeaderContext context, DeviceSpec device) {
+        DeviceUsage usage = context.trace().usage(device.getName());
+        long countedS = context.trace().countedUs() / 1_000_000;
         double samplesUc = usage.samples() * Figures.SAMPLE_UC;
         double allUc = samplesUc + usage.parts() * Figures.PART_UC;
         Map.Entry<String, Long> busiest = usage.busiest();
@@ -42,7 +42,7 @@ public final class Batteries {
                 .setFitted(fitted.map(LocalDate::toString).orElse(""))
                 .setDue(fitted.map(day -> day.plusDays(lifeDays).toString()).orElse(""))
                 .setDevice(device.getName())
-                .setLow(tenure.state().device(device.getName()).condition() == Fitness.LOW_BATTERY)
+                .setLow(context.state().device(device.getName()).condition() == Fitness.LOW_BATTERY)
                 .setEstimatedUa(estimatedUa)
                 .setAllowanceUa(device.getAllowanceUa())
                 .setParts(usage.parts())

@@ -14,7 +14,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Priority;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
@@ -28,22 +28,22 @@ public final class HoldRows {
     private HoldRows() {}
 
     /** The most urgent first. A bag that is no device's has none. */
-    public static List<HoldRow> of(Tenure tenure, String bag) {
+    public static List<HoldRow> of(LeaderContext context, String bag) {
         DeviceState device =
-                tenure.plan().devices().containsKey(bag) ? tenure.state().device(bag) : null;
+                context.plan().devices().containsKey(bag) ? context.state().device(bag) : null;
         if (device == null || device.holds().isEmpty()) {
             return List.of();
         }
         List<HoldRow> rows = new ArrayList<>();
         Set<String> points = new HashSet<>();
         for (Holding hold : device.holds().stream().sorted(MOST_URGENT_FIRST).toList()) {
-            if (device.keeps(hold, tenure.steadyUs())) {
+            if (device.keeps(hold, context.steadyUs())) {
                 rows.add(row(bag, hold.getOp())
                         .setInForce(points.add(ActuatorHolds.point(hold)))
-                        .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : tenure.wallUs(hold.getSinceSteadyUs()))
+                        .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : context.wallUs(hold.getSinceSteadyUs()))
                         .setUntilUs(
                                 ActuatorHolds.isTimed(hold)
-                                        ? tenure.wallUs(ActuatorHolds.endsUs(hold, tenure.steadyUs()))
+                                        ? context.wallUs(ActuatorHolds.endsUs(hold, context.steadyUs()))
                                         : 0)
                         .build());
             }
@@ -52,18 +52,18 @@ public final class HoldRows {
     }
 
     /** Those that commits have yet to make after {@code then}. */
-    static Stream<HoldRow> owed(Tenure tenure, String device) {
-        return tenure.state().staged().on(device).stream()
+    static Stream<HoldRow> owed(LeaderContext context, String device) {
+        return context.state().staged().on(device).stream()
                 .flatMap(part -> part.getOpsList().stream())
                 .filter(op -> op.getVerb() == Verb.HOLD)
                 .map(op -> row(device, op)
-                        .setUntilUs(op.getLastsMs() == 0 ? 0 : tenure.loop().wallUs() + op.getLastsMs() * 1000)
+                        .setUntilUs(op.getLastsMs() == 0 ? 0 : context.loop().wallUs() + op.getLastsMs() * 1000)
                         .build());
     }
 
-    static List<TupleData> outputs(Tenure tenure, String device, List<HoldRow> holds) {
-        return tenure.state().shelves().entries(device).stream()
-                .filter(entry -> tenure.plan().role(device, entry.tuple()) == PointSpec.Role.ACTUATOR)
+    static List<TupleData> outputs(LeaderContext context, String device, List<HoldRow> holds) {
+        return context.state().shardBags().entries(device).stream()
+                .filter(entry -> context.plan().role(device, entry.tuple()) == PointSpec.Role.ACTUATOR)
                 .map(entry -> inForce(Protos.data(entry.tuple()), holds))
                 .toList();
     }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Units;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
@@ -33,17 +33,17 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Rule;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Participant;
-import org.rouse.shard.participant.Pending;
+import org.rouse.shard.participant.PendingParts;
 import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.shard.state.Notes;
-import org.rouse.shard.state.Standings;
+import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
 import org.rouse.tuples.Entry;
@@ -56,25 +56,25 @@ public final class Inspector {
     /** Else, at a peak, the newest timelines would all be undecided, and have no rule's name yet. */
     private static final long UNDECIDED_SHOWN_AFTER_US = 1_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Participant participant;
     private final Firings firings;
     private final Cells cells;
     private final PointTree tree;
 
-    public Inspector(Tenure tenure, Participant participant, Firings firings, Cells cells) {
+    public Inspector(LeaderContext context, Participant participant, Firings firings, Cells cells) {
         this.cells = cells;
-        this.tenure = tenure;
+        this.context = context;
         this.participant = participant;
         this.firings = firings;
-        tree = new PointTree(tenure);
+        tree = new PointTree(context);
     }
 
     public void followPlan() {
-        tenure.trace()
+        context.trace()
                 .keepOnly(
-                        tenure.plan().devices().keySet(),
-                        tenure.plan().rules().values().stream().map(Rule::name).collect(Collectors.toSet()));
+                        context.plan().devices().keySet(),
+                        context.plan().rules().values().stream().map(Rule::name).collect(Collectors.toSet()));
     }
 
     /** The answer waits for the commit of what it shows, but not for a barrier: looking must not write to the disks. */
@@ -93,41 +93,41 @@ public final class Inspector {
             case POINTS -> found.addAllPoints(tree.points(request, search));
             case LINKS -> links(request, search).forEach(found::addLinks);
             case RULES -> rules(request, search).forEach(found::addRules);
-            case SETTINGS -> SettingRows.page(tenure, request, search).forEach(found::addSettings);
+            case SETTINGS -> SettingRows.page(context, request, search).forEach(found::addSettings);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
             case LOCKS -> locks(request, search).forEach(found::addLocks);
             case BATTERIES -> batteries(request, search).forEach(found::addBatteries);
             case TIMELINES -> timelines(request, search).forEach(timeline -> found.addTimelines(timeline.summary()));
             case TIMELINE ->
-                tenure.trace().timelines().stream()
+                context.trace().timelines().stream()
                         .flatMap(timeline ->
                                 timeline.shareOf(request.getSearch()).map(row -> withUnapplied(timeline, row)).stream())
                         .forEach(found::addTimelines);
-            case WAITS -> found.addAllWaits(tenure.trace().waits());
+            case WAITS -> found.addAllWaits(context.trace().waits());
             case CELLS ->
                 cells.rows().stream()
                         .filter(cell -> search.fits(() -> cell.getName() + " " + cell.getGateway()))
                         .forEach(found::addCells);
             case METRICS ->
-                found.addAllCells(cells.rows()).setTotals(tenure.trace().totals());
+                found.addAllCells(cells.rows()).setTotals(context.trace().totals());
             case DISABLED ->
-                tenure.state().notes().disabled(tenure.steadyUs()).forEach(order -> found.getDisabledBuilder()
+                context.state().notes().disabled(context.steadyUs()).forEach(order -> found.getDisabledBuilder()
                         .addOrdersBuilder()
                         .setRule(order.getRule())
-                        .setLeftMs((order.getUntilSteadyUs() - tenure.steadyUs()) / 1000 + 1)
+                        .setLeftMs((order.getUntilSteadyUs() - context.steadyUs()) / 1000 + 1)
                         .setBy(order.getBy()));
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
                 .setInspection(found.setTotal(search.found())
-                        .setNowUs(tenure.loop().wallUs())
-                        .setLedSinceUs(tenure.loop().wallUs() - tenure.trace().ageUs()))
+                        .setNowUs(context.loop().wallUs())
+                        .setLedSinceUs(context.loop().wallUs() - context.trace().ageUs()))
                 .build();
-        tenure.log().afterCommit(() -> reply.accept(answer));
+        context.log().afterCommit(() -> reply.accept(answer));
     }
 
     private TimelineRow withUnapplied(Timeline timeline, TimelineRow row) {
-        Settled unapplied = tenure.state().unapplied().of(timeline.txn());
+        Settled unapplied = context.state().unapplied().of(timeline.txn());
         return row.toBuilder()
                 .addAllDropped(unapplied.getDroppedList())
                 .addAllSuperseded(unapplied.getSupersededList())
@@ -139,7 +139,7 @@ public final class Inspector {
 
     private Stream<DeviceRow> devices(Inspect request, WordFilter search) {
         FirstRows<DeviceSpec> page = new FirstRows<>(Comparator.comparing(DeviceSpec::getName), request.getLimit());
-        for (DeviceSpec device : tenure.plan().devices().values()) {
+        for (DeviceSpec device : context.plan().devices().values()) {
             if ((request.getChangedWithinMs() == 0 || unchangedUs(device) / 1000 <= request.getChangedWithinMs())
                     && search.shows(device.getName())
                     && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
@@ -152,21 +152,21 @@ public final class Inspector {
 
     private DeviceRow row(DeviceSpec device) {
         String name = device.getName();
-        DeviceState state = tenure.state().device(name);
-        List<HoldRow> holds = HoldRows.of(tenure, name);
+        DeviceState state = context.state().device(name);
+        List<HoldRow> holds = HoldRows.of(context, name);
         return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
-                .setHardwareId(Wiring.isWired(device) ? "" : HardwareId.text(Units.hardwareId(device)))
+                .setHardwareId(WiredSpecs.isWired(device) ? "" : HardwareId.text(Units.hardwareId(device)))
                 .setHealth(health(device))
                 .setNeverJoined(state.incarnation() == 0)
-                .addAllTuples(newest(tenure.state().shelves().entries(name)))
-                .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
+                .addAllTuples(newest(context.state().shardBags().entries(name)))
+                .setSampledUs(state.loggedSample() == 0 ? 0 : context.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())
                 .setPending(state.pending().size())
-                .addAllOutputs(HoldRows.outputs(tenure, name, holds))
+                .addAllOutputs(HoldRows.outputs(context, name, holds))
                 .addAllHolds(holds)
-                .addAllStanding(Standings.of(tenure.state(), device))
+                .addAllStanding(ActuatorPositions.of(context.state(), device))
                 .setRadioVersion(cells.radioVersion(device))
                 .setHops(cells.path(device).getHops())
                 .setLossPercent(cells.path(device).getLossPercent())
@@ -193,26 +193,26 @@ public final class Inspector {
     /** A sample may be logged long after it was taken, and a new leader does not know when. */
     private long unchangedUs(DeviceSpec spec) {
         String device = spec.getName();
-        Notes.Change change = tenure.state().notes().lastChange(device);
-        long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
-        steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
+        OperatorNotes.Change change = context.state().notes().lastChange(device);
+        long steadyUs = Math.max(context.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
+        steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(context.state().device(device), context.steadyUs()));
         steadyUs = Math.max(steadyUs, cells.outageChangedUs(spec));
         long unsampledUs =
-                tenure.trace().usage(device).unchangedUs(tenure.loop().nowUs());
-        return Math.min(tenure.trace().countedUs(), Math.min(unsampledUs, tenure.steadyUs() - steadyUs));
+                context.trace().usage(device).unchangedUs(context.loop().nowUs());
+        return Math.min(context.trace().countedUs(), Math.min(unsampledUs, context.steadyUs() - steadyUs));
     }
 
     private String health(DeviceSpec device) {
-        return HealthFacts.word(tenure.state(), device);
+        return HealthFacts.word(context.state(), device);
     }
 
     private Stream<HoldRow> holds(Inspect request, WordFilter search) {
         FirstRows<List<HoldRow>> page =
                 new FirstRows<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
-        for (String device : tenure.plan().devices().keySet()) {
+        for (String device : context.plan().devices().keySet()) {
             List<HoldRow> rows = Stream.concat(
-                            HoldRows.of(tenure, device).stream(),
-                            request.getOwed() ? HoldRows.owed(tenure, device) : Stream.empty())
+                            HoldRows.of(context, device).stream(),
+                            request.getOwed() ? HoldRows.owed(context, device) : Stream.empty())
                     .filter(row -> search.shows(device)
                             && search.fits(
                                     () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
@@ -227,12 +227,12 @@ public final class Inspector {
     private Stream<RuleRow> rules(Inspect request, WordFilter search) {
         Set<String> throttled = firings.throttled().keySet();
         Set<String> setAside = firings.setAside();
-        Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
+        Function<Rule, String> state = rule -> context.state().notes().disabled(rule.name(), context.steadyUs()) != null
                         || setAside.contains(rule.name())
                 ? "disabled"
                 : throttled.contains(rule.name()) ? "throttled" : rule.watchOnly() ? "watching" : "enabled";
         FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
-        for (Rule rule : tenure.plan().rules().values()) {
+        for (Rule rule : context.plan().rules().values()) {
             if (search.showsAny(() -> rule.lines().stream().flatMap(line -> Stream.ofNullable(line.bag())))
                     && search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))
                     && rule.name().compareTo(request.getAfter()) > 0) {
@@ -240,10 +240,10 @@ public final class Inspector {
             }
         }
         return page.rows().map(rule -> {
-            Trace.Attempts attempts = tenure.trace().attempts(rule.name());
+            Trace.Attempts attempts = context.trace().attempts(rule.name());
             return RuleRow.newBuilder()
                     .setName(rule.name())
-                    .setBuilding(tenure.building())
+                    .setBuilding(context.building())
                     .setPriority(rule.priority().word())
                     .setState(state.apply(rule))
                     .setCommitted(attempts.committed())
@@ -262,16 +262,16 @@ public final class Inspector {
             }
         };
         participant.locks().forEach(consider);
-        tenure.state().pending().values().stream()
+        context.state().pending().values().stream()
                 .flatMap(Set::stream)
                 .distinct()
-                .filter(tenure.plan().devices()::containsKey)
-                .forEach(device -> tenure.state()
+                .filter(context.plan().devices()::containsKey)
+                .forEach(device -> context.state()
                         .device(device)
                         .pending()
                         .values()
                         .forEach(part -> consider.accept(row(device, part))));
-        tenure.state().staged().all().stream()
+        context.state().staged().all().stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .forEach(part -> consider.accept(row(part)));
         return page.rows();
@@ -282,7 +282,7 @@ public final class Inspector {
                 .setBag(part.getBag())
                 .setTxn(Protos.text(part.getStage().getTxn()))
                 .setState("waiting")
-                .setSinceUs(tenure.wallUs(part.getSinceSteadyUs()))
+                .setSinceUs(context.wallUs(part.getSinceSteadyUs()))
                 .build();
     }
 
@@ -290,23 +290,23 @@ public final class Inspector {
         return LockRow.newBuilder()
                 .setBag(device)
                 .setTxn(Protos.text(part.getTxn()))
-                .setState(tenure.steadyUs() > Pending.dueUs(tenure, device, part) ? "overdue" : "pending")
-                .setSinceUs(tenure.wallUs(part.getSinceSteadyUs()))
+                .setState(context.steadyUs() > PendingParts.dueUs(context, device, part) ? "overdue" : "pending")
+                .setSinceUs(context.wallUs(part.getSinceSteadyUs()))
                 .build();
     }
 
     private Stream<BatteryRow> batteries(Inspect request, WordFilter search) {
         boolean onlyDue = request.getDueWithinMs() > 0;
         String lastDay = LocalDate.ofInstant(
-                        Instant.ofEpochMilli(tenure.loop().wallUs() / 1000 + request.getDueWithinMs()), ZoneOffset.UTC)
+                        Instant.ofEpochMilli(context.loop().wallUs() / 1000 + request.getDueWithinMs()), ZoneOffset.UTC)
                 .toString();
         FirstRows<BatteryRow> page =
                 new FirstRows<>(onlyDue ? Figures.BY_DEVICE : Figures.WORST_FIRST, request.getLimit());
-        for (DeviceSpec device : tenure.plan().devices().values()) {
+        for (DeviceSpec device : context.plan().devices().values()) {
             if (!Batteries.powers(device) || !search.shows(device.getName())) {
                 continue;
             }
-            BatteryRow row = Batteries.row(tenure, device);
+            BatteryRow row = Batteries.row(context, device);
             boolean isDue =
                     row.getLow() || (!row.getDue().isEmpty() && row.getDue().compareTo(lastDay) <= 0);
             if ((isDue || !onlyDue)
@@ -320,10 +320,10 @@ public final class Inspector {
 
     private Stream<LinkRow> links(Inspect request, WordFilter search) {
         FirstRows<LinkRow> page = new FirstRows<>(Figures.LOSSIEST_FIRST, request.getLimit());
-        for (DeviceSpec device : tenure.plan().devices().values()) {
+        for (DeviceSpec device : context.plan().devices().values()) {
             RadioPath path = cells.path(device);
             String health = health(device);
-            if (!Wiring.isWired(device)
+            if (!WiredSpecs.isWired(device)
                     && search.shows(device.getName())
                     && (path.getHops() > 0 || health.equals("silent"))
                     && search.fits(() -> device.getName() + " " + device.getCell() + " " + health)) {
@@ -344,9 +344,9 @@ public final class Inspector {
     private Stream<Timeline> timelines(Inspect request, WordFilter search) {
         FirstRows<Timeline> page =
                 new FirstRows<>(Comparator.comparingLong(Timeline::begunUs).reversed(), request.getLimit());
-        for (Timeline timeline : tenure.trace().timelines()) {
-            if (timeline.txn().getHome().equals(tenure.building())
-                    && (timeline.isDecided() || tenure.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
+        for (Timeline timeline : context.trace().timelines()) {
+            if (timeline.txn().getHome().equals(context.building())
+                    && (timeline.isDecided() || context.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
                     && search.showsAny(() -> Stream.of(timeline.bags().split(" ")))
                     && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
                             + (timeline.isConfirmed() ? " confirmed " : " ") + timeline.bags())) {

@@ -14,30 +14,30 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.PointStateRow;
 import org.rouse.messages.proto.ZoneRow;
 import org.rouse.rules.Names;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.recording.PointValues;
+import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Plan;
-import org.rouse.shard.state.Standings;
 import org.rouse.tuples.Value;
 
 /** A building's zones and points, by the paths of its devices' names. A look at one zone visits only that zone's devices. */
 final class PointTree {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final NavigableMap<String, DeviceSpec> byName = new TreeMap<>();
     private @Nullable Plan sorted;
 
-    PointTree(Tenure tenure) {
-        this.tenure = tenure;
+    PointTree(LeaderContext context) {
+        this.context = context;
     }
 
     boolean has(String zone) {
-        return zone.isEmpty() || zone.equals(tenure.building()) || !under(zone).isEmpty();
+        return zone.isEmpty() || zone.equals(context.building()) || !under(zone).isEmpty();
     }
 
     String whyNoZone(String zone) {
-        return "no device is at or under " + Names.quoted(zone) + "; 'rouse zones " + tenure.building()
+        return "no device is at or under " + Names.quoted(zone) + "; 'rouse zones " + context.building()
                 + "' lists what is there";
     }
 
@@ -50,10 +50,10 @@ final class PointTree {
                     end < 0 ? device.getName() : device.getName().substring(0, end),
                     name -> ZoneRow.newBuilder().setName(name));
             zone.setDevices(zone.getDevices() + 1).setIsDevice(zone.getIsDevice() || end < 0);
-            if (!HealthFacts.word(tenure.state(), device).equals("ok")) {
+            if (!HealthFacts.word(context.state(), device).equals("ok")) {
                 zone.setNotOk(zone.getNotOk() + 1);
             }
-            if (!HoldRows.of(tenure, device.getName()).isEmpty()) {
+            if (!HoldRows.of(context, device.getName()).isEmpty()) {
                 zone.setHeld(zone.getHeld() + 1);
             }
         }
@@ -73,14 +73,14 @@ final class PointTree {
             for (PointSpec point : device.getPointsList()) {
                 if ((request.getPoint().isEmpty() || request.getPoint().equals(point.getName()))
                         && search.fits(() -> device.getName() + "." + point.getName() + " "
-                                + Protos.word(point.getRole()) + " " + HealthFacts.word(tenure.state(), device))
+                                + Protos.word(point.getRole()) + " " + HealthFacts.word(context.state(), device))
                         && page.size() < request.getLimit()
                         && (order > 0 || (order == 0 && point.getName().compareTo(request.getAfterPoint()) > 0))) {
                     wanted.put(point.getName(), point);
                 }
             }
             if (!wanted.isEmpty()) {
-                List<HoldRow> holds = HoldRows.of(tenure, device.getName());
+                List<HoldRow> holds = HoldRows.of(context, device.getName());
                 wanted.values().stream()
                         .limit((long) request.getLimit() - page.size())
                         .forEach(point -> page.add(row(device, point, holds)));
@@ -90,11 +90,11 @@ final class PointTree {
     }
 
     private PointStateRow row(DeviceSpec device, PointSpec point, List<HoldRow> holds) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         // A reading can wait at its gateway while other frames pass, so only a logged sample vouches for a sensor.
         long asOfUs = Math.max(
-                state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()),
-                point.getRole() == PointSpec.Role.SENSOR || state.heardUs() == 0 ? 0 : tenure.wallUs(state.heardUs()));
+                state.loggedSample() == 0 ? 0 : context.wallUs(state.sampledUs()),
+                point.getRole() == PointSpec.Role.SENSOR || state.heardUs() == 0 ? 0 : context.wallUs(state.heardUs()));
         PointStateRow.Builder row = PointStateRow.newBuilder()
                 .setDevice(device.getName())
                 .setPoint(point.getName())
@@ -102,13 +102,13 @@ final class PointTree {
                 .setType(Protos.word(point.getType()))
                 .setMin(point.getMin())
                 .setMax(point.getMax())
-                .setHealth(HealthFacts.word(tenure.state(), device))
-                .setObserved(PointValues.isObserved(tenure.state(), device, point))
+                .setHealth(HealthFacts.word(context.state(), device))
+                .setObserved(PointValues.isObserved(context.state(), device, point))
                 .setAsOfUs(asOfUs)
                 .setPending(state.pendingCount());
         holds.stream().filter(hold -> hold.getPoint().equals(point.getName())).forEach(row::addHolds);
         if (point.getRole() == PointSpec.Role.SENSOR || point.getRole() == PointSpec.Role.ACTUATOR) {
-            Value inBag = tenure.state().shelves().pointValue(device.getName(), point.getName());
+            Value inBag = context.state().shardBags().pointValue(device.getName(), point.getName());
             if (inBag != null) {
                 row.setValue(Protos.data(inBag));
             }
@@ -116,7 +116,7 @@ final class PointTree {
                 row.setBase(row.getValue()).setValue(row.getHolds(0).getValue());
             }
         }
-        Standings.of(tenure.state(), device).stream()
+        ActuatorPositions.of(context.state(), device).stream()
                 .filter(read -> read.getFields(0).getText().equals(point.getName()))
                 .forEach(read -> row.setStanding(read.getFields(1)));
         return row.build();
@@ -130,8 +130,8 @@ final class PointTree {
 
     /** In order of name. The devices are sorted only once somebody looks. */
     private List<DeviceSpec> under(String zone) {
-        if (sorted != tenure.plan()) {
-            sorted = tenure.plan();
+        if (sorted != context.plan()) {
+            sorted = context.plan();
             byName.clear();
             byName.putAll(sorted.devices());
         }

@@ -11,7 +11,7 @@ import org.rouse.messages.proto.SettingRow;
 import org.rouse.rules.Setpoint;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -21,9 +21,9 @@ import org.rouse.tuples.Value;
 final class SettingRows {
     private SettingRows() {}
 
-    static Stream<SettingRow> page(Tenure tenure, Inspect request, WordFilter search) {
+    static Stream<SettingRow> page(LeaderContext context, Inspect request, WordFilter search) {
         FirstRows<String> page = new FirstRows<>(Comparator.<String>naturalOrder(), request.getLimit());
-        tenure.plan().derivations().forEach((name, derivation) -> {
+        context.plan().derivations().forEach((name, derivation) -> {
             if (derivation instanceof Setting setting
                     && (request.getUnder().isEmpty() || name.startsWith(request.getUnder() + "/"))
                     && search.shows(name)
@@ -32,17 +32,17 @@ final class SettingRows {
                 page.offer(name);
             }
         });
-        return page.rows().map(name -> row(tenure, name));
+        return page.rows().map(name -> row(context, name));
     }
 
-    private static SettingRow row(Tenure tenure, String name) {
-        Setting setting = (Setting) requireNonNull(tenure.plan().derivations().get(name));
-        List<Tuple> orders = tenure.state().shelves().entries(name).stream()
+    private static SettingRow row(LeaderContext context, String name) {
+        Setting setting = (Setting) requireNonNull(context.plan().derivations().get(name));
+        List<Tuple> orders = context.state().shardBags().entries(name).stream()
                 .map(Entry::tuple)
                 .toList();
         SettingRow.Builder row = SettingRow.newBuilder().setName(name).setKind(setting.kind());
         Value value = setting.valueAt(
-                orders, ClockFacts.shownTime(tenure.state(), tenure.loop().wallUs()));
+                orders, ClockFacts.shownTime(context.state(), context.loop().wallUs()));
         if (value != null) {
             row.setValue(Protos.data(value));
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Interlock;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
@@ -25,11 +25,11 @@ public final class InterlockStatus {
     private static final int MOST_NAMED = 5;
 
     private final ShardState state;
-    private final Tenure tenure;
+    private final LeaderContext context;
 
-    public InterlockStatus(Tenure tenure) {
-        this.tenure = tenure;
-        state = tenure.state();
+    public InterlockStatus(LeaderContext context) {
+        this.context = context;
+        state = context.state();
     }
 
     /** The text of an alarm for each interlock that is broken, or may be, by its name. */
@@ -147,6 +147,6 @@ public final class InterlockStatus {
     }
 
     private OutputOutlook outlook(String device, Interlock.Term term) {
-        return OutputOutlook.of(state, device, term.point(), tenure.steadyUs(), tenure.steadyUs());
+        return OutputOutlook.of(state, device, term.point(), context.steadyUs(), context.steadyUs());
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 
 /**
@@ -19,12 +19,12 @@ import org.rouse.shard.proto.Fact;
  * waits for those that make another of its terms safe. If the store itself breaks the interlock, it waits for a command that mends that.
  */
 public final class JoinOrder {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final InterlockStatus status;
 
-    public JoinOrder(Tenure tenure) {
-        this.tenure = tenure;
-        status = new InterlockStatus(tenure);
+    public JoinOrder(LeaderContext context) {
+        this.context = context;
+        status = new InterlockStatus(context);
     }
 
     /** Whether the device's request to join is to go unanswered. It will ask again. Of some that wait for each other, the first to ask goes. */
@@ -46,14 +46,14 @@ public final class JoinOrder {
             further.stream().filter(reached::add).forEach(open::add);
         }
         if (reached.contains(device)) {
-            tenure.log()
+            context.log()
                     .record(
                             Fact.newBuilder()
                                     .setRaised(
                                             Alarm.newBuilder()
                                                     .setKind("unguarded")
                                                     .setSubject(device)
-                                                    .setSinceUs(tenure.loop().wallUs())
+                                                    .setSinceUs(context.loop().wallUs())
                                                     .setText(
                                                             "its interlocks allow no safe order of joins, so it was given its commands first; check the plant")));
         }
@@ -63,7 +63,7 @@ public final class JoinOrder {
     /** The text of an alarm for each device that has to wait. */
     public Map<String, String> alarms() {
         Map<String, String> texts = new TreeMap<>();
-        for (String device : tenure.plan().interlocks().devices()) {
+        for (String device : context.plan().interlocks().devices()) {
             Set<String> awaited = awaitedBy(device);
             if (wouldBreak(device, List.of())) {
                 texts.put(
@@ -94,7 +94,7 @@ public final class JoinOrder {
     }
 
     private boolean wouldBreak(String device, List<Op> commands) {
-        return tenure.state().device(device).mayDiffer()
+        return context.state().device(device).mayDiffer()
                 && endangeredBy(device, commands)
                         .anyMatch(terms -> terms.stream().noneMatch(JoinOrder::isCommandedSafe));
     }
@@ -106,16 +106,16 @@ public final class JoinOrder {
                 .flatMap(List::stream)
                 .map(output -> output.device)
                 .filter(other ->
-                        !other.equals(device) && !tenure.state().device(other).hasTakenItsSnapshot())
+                        !other.equals(device) && !context.state().device(other).hasTakenItsSnapshot())
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** For each interlock that the device's join could break, the outputs of each of its terms. */
     private Stream<List<List<PlayedOutput>>> endangeredBy(String device, List<Op> commands) {
-        if (!tenure.state().device(device).mayJumpAtItsJoin()) {
+        if (!context.state().device(device).mayJumpAtItsJoin()) {
             return Stream.empty();
         }
-        return tenure.plan().interlocks().on(device).stream()
+        return context.plan().interlocks().on(device).stream()
                 .map(interlock -> status.outputs(interlock, commands))
                 .filter(terms -> InterlockStatus.isEndangeredBy(device, terms));
     }

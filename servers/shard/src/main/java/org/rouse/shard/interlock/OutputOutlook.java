@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Op;
@@ -72,7 +72,7 @@ public record OutputOutlook(
         DeviceState device = state.device(name);
         DeviceSpec spec = requireNonNull(state.plan().devices().get(name));
         Value key = Value.of(point);
-        Tuple base = state.shelves().entries(name).stream()
+        Tuple base = state.shardBags().entries(name).stream()
                 .map(Entry::tuple)
                 .filter(tuple -> tuple.get(0).equals(key))
                 .findFirst()
@@ -101,7 +101,7 @@ public record OutputOutlook(
             unknown = earlier.isEmpty() ? Doubt.PENDING : unknown;
         }
         boolean isOverridden = device.condition() == Fitness.OVERRIDE;
-        Value seen = Wiring.isWired(spec) ? seen(device, point) : null;
+        Value seen = WiredSpecs.isWired(spec) ? seen(device, point) : null;
         if (seen != null) {
             lingering.put(seen, isOverridden ? Doubt.OVERRIDE : Doubt.EQUIPMENT);
         } else if (isOverridden) {

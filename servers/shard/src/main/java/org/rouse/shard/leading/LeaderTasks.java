@@ -34,8 +34,8 @@ public final class LeaderTasks {
     private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
-    private final List<Culprit> suspects = new ArrayList<>();
-    private BiConsumer<List<Culprit>, Throwable> onError = (blamed, error) -> {
+    private final List<ErrorSource> suspects = new ArrayList<>();
+    private BiConsumer<List<ErrorSource>, Throwable> onError = (blamed, error) -> {
         throw new IllegalStateException(error);
     };
     private Runnable onEvent = () -> {};
@@ -82,16 +82,16 @@ public final class LeaderTasks {
     }
 
     /** No task runs after one that has thrown. The handler is given what that was acting for, the innermost first. */
-    public void onError(BiConsumer<List<Culprit>, Throwable> handler) {
+    public void onError(BiConsumer<List<ErrorSource>, Throwable> handler) {
         onError = handler;
     }
 
     /** Runs part of a task at once, and names what is to blame if it throws. */
-    public void actFor(Supplier<? extends @Nullable Culprit> culprit, Runnable work) {
+    public void actFor(Supplier<? extends @Nullable ErrorSource> culprit, Runnable work) {
         try {
             work.run();
         } catch (RuntimeException | StackOverflowError error) {
-            Culprit suspect = culprit.get();
+            ErrorSource suspect = culprit.get();
             if (suspect != null) {
                 suspects.add(suspect);
             }

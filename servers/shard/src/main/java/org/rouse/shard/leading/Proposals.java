@@ -29,7 +29,7 @@ public final class Proposals {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Proposer proposer;
     private final IntSupplier clusterVersion;
     private final ShardState.Listener listener;
@@ -61,8 +61,8 @@ public final class Proposals {
 
     private @Nullable Long asOfUs;
 
-    Proposals(Tenure tenure, Proposer proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
-        this.tenure = tenure;
+    Proposals(LeaderContext context, Proposer proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
+        this.context = context;
         this.proposer = proposer;
         this.clusterVersion = clusterVersion;
         this.listener = listener;
@@ -87,7 +87,7 @@ public final class Proposals {
 
     /** For news of something that happened at this earlier time of the steady clock. */
     public void recordAsOf(long steadyUs, Fact.Builder fact) {
-        asOfUs = Math.min(steadyUs, tenure.steadyUs());
+        asOfUs = Math.min(steadyUs, context.steadyUs());
         try {
             record(fact);
         } finally {
@@ -137,9 +137,9 @@ public final class Proposals {
      */
     public void keepTime() {
         followClusterVersion();
-        if (tenure.agenda().hasTimers() || tenure.steadyUs() <= timedUntilUs) {
+        if (context.agenda().hasTimers() || context.steadyUs() <= timedUntilUs) {
             endSilenceOf(LONGEST_SILENCE_US);
-            tenure.ticker().within(proposedUs + LONGEST_SILENCE_US - tenure.steadyUs());
+            context.ticker().within(proposedUs + LONGEST_SILENCE_US - context.steadyUs());
         } else {
             endSilenceOf(LONGEST_REST_US);
         }
@@ -152,7 +152,7 @@ public final class Proposals {
 
     /** Proposes an empty entry if there has been none for this long. */
     public void endSilenceOf(long silenceUs) {
-        if (proposed.isEmpty() && tenure.steadyUs() - proposedUs >= silenceUs) {
+        if (proposed.isEmpty() && context.steadyUs() - proposedUs >= silenceUs) {
             proposeWithin(LAZY_US);
         }
     }
@@ -161,7 +161,7 @@ public final class Proposals {
     private long lagUs() {
         return proposed.isEmpty()
                 ? 0
-                : tenure.steadyUs() - proposed.getFirst().entry.getSteadyUs();
+                : context.steadyUs() - proposed.getFirst().entry.getSteadyUs();
     }
 
     /** By how much that is longer than this leader's quickest commit. */
@@ -178,7 +178,7 @@ public final class Proposals {
 
     /** False if {@link #commitUs} goes by a time from before a rest. */
     public boolean wasTimedLately() {
-        return times.areFresh(tenure.steadyUs());
+        return times.areFresh(context.steadyUs());
     }
 
     /** Runs the task, in the order given, once every fact recorded so far is committed. */
@@ -204,16 +204,16 @@ public final class Proposals {
     /** The oldest entry that this leader has proposed is committed. */
     public void committed() {
         Invariants.check(!proposed.isEmpty(), "only an entry that was proposed is committed");
-        tenure.lateness().note(lagUs());
+        context.leaderLag().note(lagUs());
         quickestCommitUs = Math.min(quickestCommitUs, lagUs());
         Batch batch = proposed.getFirst();
-        times.note(tenure.steadyUs(), tenure.steadyUs() - Math.min(batch.dueUs, batch.entry.getSteadyUs()));
+        times.note(context.steadyUs(), context.steadyUs() - Math.min(batch.dueUs, batch.entry.getSteadyUs()));
         if (lagUs() >= SlowCommits.SLOW_US) {
-            SlowCommits.dateOwn(tenure, batch.entry.getFactsList());
+            SlowCommits.dateOwn(context, batch.entry.getFactsList());
         }
-        long waitedUs = lagUs() + tenure.suspensions().lostSinceUs(batch.entry.getSteadyUs());
+        long waitedUs = lagUs() + context.suspendDetector().lostSinceUs(batch.entry.getSteadyUs());
         justStale = StaleVotes.among(batch.entry.getFactsList(), waitedUs);
-        StaleVotes.report(tenure, justStale);
+        StaleVotes.report(context, justStale);
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
         }
@@ -240,7 +240,7 @@ public final class Proposals {
     private void add(Fact fact) {
         open.entry.addFacts(fact);
         uncommittedFacts++;
-        tenure.state().apply(fact, version, listener);
+        context.state().apply(fact, version, listener);
     }
 
     private void followClusterVersion() {
@@ -262,13 +262,13 @@ public final class Proposals {
         Batch batch = open;
         if (periodUs < batch.periodUs) {
             batch.periodUs = periodUs;
-            batch.dueUs = Math.min(batch.dueUs, tenure.steadyUs() + periodUs);
+            batch.dueUs = Math.min(batch.dueUs, context.steadyUs() + periodUs);
             batch.timer.cancel();
             if (periodUs == 0) {
-                tenure.loop().execute(() -> tenure.agenda().run(() -> propose(batch)));
+                context.loop().execute(() -> context.agenda().run(() -> propose(batch)));
             } else {
-                batch.timer = tenure.agenda()
-                        .punctually(periodUs - Math.floorMod(tenure.loop().wallUs(), periodUs), () -> propose(batch));
+                batch.timer = context.agenda()
+                        .punctually(periodUs - Math.floorMod(context.loop().wallUs(), periodUs), () -> propose(batch));
             }
         }
     }
@@ -280,11 +280,11 @@ public final class Proposals {
                 batch.entry.setUncommitted(proposed.size());
             }
             proposed.add(batch);
-            proposedUs = tenure.steadyUs();
+            proposedUs = context.steadyUs();
             batch.entry
                     .setFormat(version)
-                    .setSteadyUs(tenure.steadyUs())
-                    .setWallUs(tenure.loop().wallUs());
+                    .setSteadyUs(context.steadyUs())
+                    .setWallUs(context.loop().wallUs());
             followClusterVersion();
             proposer.propose(batch.entry.build(), batch.periodUs == 0 && leastPeriodUs == 0);
         }

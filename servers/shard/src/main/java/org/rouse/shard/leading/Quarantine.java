@@ -15,11 +15,11 @@ import org.rouse.shard.state.RaisedAlarms;
 public final class Quarantine {
     private static final String MET = " met an internal error";
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private List<Alarm> errors = List.of();
 
-    Quarantine(Tenure tenure) {
-        this.tenure = tenure;
+    Quarantine(LeaderContext context) {
+        this.context = context;
     }
 
     /** Says where, and not what the exception says, which may quote a user and differs each time. */
@@ -32,7 +32,7 @@ public final class Quarantine {
                         .orElse("");
     }
 
-    public static Alarm alarm(Culprit.Input input, String cause) {
+    public static Alarm alarm(ErrorSource.Input input, String cause) {
         return alarm(
                 input.subject(),
                 input.what(),
@@ -46,11 +46,11 @@ public final class Quarantine {
     }
 
     /** The alarm that sets the input aside, if one of these does. */
-    public static @Nullable Alarm of(Culprit.Input input, Collection<Alarm> alarms) {
+    public static @Nullable Alarm of(ErrorSource.Input input, Collection<Alarm> alarms) {
         return alarms.stream().filter(alarm -> names(alarm, input)).findFirst().orElse(null);
     }
 
-    List<Alarm> alarms(Culprit.Input input) {
+    List<Alarm> alarms(ErrorSource.Input input) {
         return errors.stream().filter(alarm -> names(alarm, input)).toList();
     }
 
@@ -62,27 +62,27 @@ public final class Quarantine {
         return errors.isEmpty();
     }
 
-    public boolean holds(Culprit.Input input) {
+    public boolean holds(ErrorSource.Input input) {
         return of(input, errors) != null;
     }
 
     public void raise(Alarm alarm) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
-                        .setRaised(alarm.toBuilder().setSinceUs(tenure.loop().wallUs())));
+                        .setRaised(alarm.toBuilder().setSinceUs(context.loop().wallUs())));
         followAlarms();
     }
 
     /** True if anything has been set aside or let go since the last call. */
     public boolean followAlarms() {
         List<Alarm> before = errors;
-        errors = tenure.state().alarms().all().stream()
+        errors = context.state().alarms().all().stream()
                 .filter(alarm -> alarm.getKind().equals(RaisedAlarms.ERROR))
                 .toList();
         return errors.size() != before.size();
     }
 
-    private static boolean names(Alarm alarm, Culprit.Input input) {
+    private static boolean names(Alarm alarm, ErrorSource.Input input) {
         return alarm.getKind().equals(RaisedAlarms.ERROR) && alarm.getText().startsWith(input.what() + MET);
     }
 

@@ -19,7 +19,7 @@ import org.rouse.shard.proto.PeerMessage;
 public final class ShardSender {
     private static final long SEEK_EVERY_US = 50_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Transport transport;
     private final Function<String, List<String>> members;
     private final BiConsumer<String, PeerMessage> receiver;
@@ -42,11 +42,11 @@ public final class ShardSender {
     }
 
     public ShardSender(
-            Tenure tenure,
+            LeaderContext context,
             Transport transport,
             Function<String, List<String>> members,
             BiConsumer<String, PeerMessage> receiver) {
-        this.tenure = tenure;
+        this.context = context;
         this.transport = transport;
         this.members = members;
         this.receiver = receiver;
@@ -71,13 +71,13 @@ public final class ShardSender {
 
     public void send(String building, PeerMessage.Builder builder) {
         PeerMessage message = builder.build();
-        if (building.equals(tenure.building())) {
-            tenure.agenda().soon(() -> receiver.accept(building, message));
+        if (building.equals(context.building())) {
+            context.agenda().soon(() -> receiver.accept(building, message));
             return;
         }
         Peer peer = peer(building);
         if (peer.outbox.isEmpty()) {
-            tenure.agenda().atEnd(() -> flush(building, peer));
+            context.agenda().atEnd(() -> flush(building, peer));
         }
         peer.outbox.add(message);
     }
@@ -106,9 +106,9 @@ public final class ShardSender {
             peer.clock = new PeerClock();
         }
         if (batch.hasSentSteadyUs()) {
-            boolean knowsThisLeader = batch.hasLeastLagUs() && batch.getLagTerm() == tenure.term();
+            boolean knowsThisLeader = batch.hasLeastLagUs() && batch.getLagTerm() == context.term();
             peer.clock.heard(
-                    batch.getSentSteadyUs(), tenure.steadyUs(), knowsThisLeader ? batch.getLeastLagUs() : null);
+                    batch.getSentSteadyUs(), context.steadyUs(), knowsThisLeader ? batch.getLeastLagUs() : null);
         }
         peer.received = batch.getNumber();
         peer.term = batch.getTerm();
@@ -116,17 +116,17 @@ public final class ShardSender {
 
         if (peer.suspect) {
             peer.suspect = false;
-            tenure.wakeups().signal(batch.getBuilding());
+            context.wakeups().signal(batch.getBuilding());
         }
         for (PeerMessage message : batch.getMessagesList()) {
-            tenure.agenda().soon(() -> receiver.accept(batch.getBuilding(), message));
+            context.agenda().soon(() -> receiver.accept(batch.getBuilding(), message));
         }
     }
 
     /** When this shard's steady clock showed what that one's showed then. Null if its leader, being of 0.3.0, tells no time. */
     public @Nullable Long toOwnUs(String building, long itsSteadyUs) {
         Long ownUs = peer(building).clock.toOwnUs(itsSteadyUs);
-        return ownUs == null ? null : Long.valueOf(Math.min(ownUs, tenure.steadyUs()));
+        return ownUs == null ? null : Long.valueOf(Math.min(ownUs, context.steadyUs()));
     }
 
     /** By how much {@link #toOwnUs} may be too early. */
@@ -142,8 +142,8 @@ public final class ShardSender {
     /** Whether the shard is suspect. If so this also seeks its leader, whose answer is signalled under its name. */
     public boolean seekIfSuspect(String building) {
         Peer peer = peer(building);
-        if (peer.suspect && tenure.steadyUs() >= peer.nextSeekUs) {
-            peer.nextSeekUs = tenure.steadyUs() + SEEK_EVERY_US;
+        if (peer.suspect && context.steadyUs() >= peer.nextSeekUs) {
+            peer.nextSeekUs = context.steadyUs() + SEEK_EVERY_US;
             sendAgain(building, PeerMessage.newBuilder().setDescribe(Describe.getDefaultInstance()));
         }
         return peer.suspect;
@@ -160,12 +160,12 @@ public final class ShardSender {
 
     private void flush(String building, Peer peer) {
         PeerBatch.Builder next = PeerBatch.newBuilder()
-                .setBuilding(tenure.building())
-                .setTerm(tenure.term())
+                .setBuilding(context.building())
+                .setTerm(context.term())
                 .setNumber(++peer.sent)
                 .addAllMessages(peer.outbox);
-        next.setSentSteadyUs(tenure.steadyUs());
-        Long lagUs = peer.clock.leastLagUs(tenure.steadyUs());
+        next.setSentSteadyUs(context.steadyUs());
+        Long lagUs = peer.clock.leastLagUs(context.steadyUs());
         if (lagUs != null) {
             next.setLeastLagUs(lagUs).setLagTerm(peer.term);
         }

@@ -14,36 +14,36 @@ public final class SlowCommits {
     private SlowCommits() {}
 
     /** For a new leader: dates the parts that its predecessors proposed from this time on. */
-    public static void dateInherited(Tenure tenure, long fromUs) {
+    public static void dateInherited(LeaderContext context, long fromUs) {
         date(
-                tenure,
-                tenure.state().pending().entrySet().stream()
+                context,
+                context.state().pending().entrySet().stream()
                         .filter(owed -> owed.getValue().stream()
-                                .flatMap(device -> tenure.state().device(device).pending().values().stream())
+                                .flatMap(device -> context.state().device(device).pending().values().stream())
                                 .anyMatch(part ->
                                         part.getTxn().equals(owed.getKey()) && part.getSinceSteadyUs() >= fromUs))
                         .map(owed -> owed.getKey()));
     }
 
     /** These facts of this leader's have only now been committed. */
-    static void dateOwn(Tenure tenure, List<Fact> facts) {
+    static void dateOwn(LeaderContext context, List<Fact> facts) {
         date(
-                tenure,
+                context,
                 facts.stream()
                         .filter(fact -> fact.hasDecided() || fact.hasResolved())
                         .map(fact -> fact.hasDecided()
                                 ? fact.getDecided().getDecision().getTxn()
                                 : fact.getResolved().getTxn())
-                        .filter(tenure.state().pending()::containsKey));
+                        .filter(context.state().pending()::containsKey));
     }
 
-    private static void date(Tenure tenure, Stream<TxnId> commits) {
+    private static void date(LeaderContext context, Stream<TxnId> commits) {
         List<TxnId> txns = commits.toList();
-        if (!txns.isEmpty() && !tenure.isPaused()) {
-            tenure.log()
+        if (!txns.isEmpty() && !context.isPaused()) {
+            context.log()
                     .recordLazily(Fact.newBuilder()
                             .setPartsDated(
-                                    PartsDated.newBuilder().addAllTxns(txns).setSteadyUs(tenure.steadyUs())));
+                                    PartsDated.newBuilder().addAllTxns(txns).setSteadyUs(context.steadyUs())));
         }
     }
 }

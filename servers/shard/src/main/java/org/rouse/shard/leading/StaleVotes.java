@@ -46,22 +46,22 @@ public final class StaleVotes {
     }
 
     /** Each goes into the history, and one of a {@code safety} transaction calls a person too. */
-    public static void report(Tenure tenure, List<StaleVote> found) {
+    public static void report(LeaderContext context, List<StaleVote> found) {
         for (StaleVote stale : found) {
             String subject = stale.hasRule() ? stale.getRule() : stale.getKey();
             String text = Protos.text(stale.getTxn())
                     + " waited for the log, and committed on a sensor's vote that was up to " + stale.getAgeMs()
                     + " ms old; check that its action still suits the room";
-            tenure.log().record(Fact.newBuilder().setStaleVote(stale));
-            tenure.recordAction("", "", WORD, subject, text);
+            context.log().record(Fact.newBuilder().setStaleVote(stale));
+            context.recordAction("", "", WORD, subject, text);
             if (stale.getUrgency() == Urgency.SAFETY) {
-                tenure.log()
+                context.log()
                         .record(Fact.newBuilder()
                                 .setRaised(Alarm.newBuilder()
                                         .setKind(WORD)
                                         .setSubject(subject)
                                         .setText(text)
-                                        .setSinceUs(tenure.loop().wallUs())));
+                                        .setSinceUs(context.loop().wallUs())));
             }
         }
     }

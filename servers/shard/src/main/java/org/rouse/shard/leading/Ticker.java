@@ -16,7 +16,7 @@ public final class Ticker {
     /** Rare ticks fall on round times, so that one wake serves many shards. */
     private static final long ROUND_US = 250_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private Runnable duties = () -> {};
     private Loop.Timer timer = () -> {};
     private long stirredUs;
@@ -24,9 +24,9 @@ public final class Ticker {
     private long briskUs = BRISK_US;
     private boolean ticking;
 
-    Ticker(Tenure tenure) {
-        this.tenure = tenure;
-        stirredUs = tenure.steadyUs();
+    Ticker(LeaderContext context) {
+        this.context = context;
+        stirredUs = context.steadyUs();
     }
 
     /** The first tick is at once. */
@@ -42,18 +42,18 @@ public final class Ticker {
 
     /** Something has happened that may give any duty work. */
     public void stir() {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         stirredUs = nowUs;
         if (dueUs > nowUs + briskUs) {
-            tenure.suspensions().look();
-            tenure.log().latestVersion();
+            context.suspendDetector().look();
+            context.log().latestVersion();
             within(briskUs);
         }
     }
 
     /** Asks for the next tick within this time, or as soon as ticks ever come. */
     public void within(long us) {
-        long atUs = tenure.steadyUs() + Math.max(briskUs, Math.min(LONGEST_US, us));
+        long atUs = context.steadyUs() + Math.max(briskUs, Math.min(LONGEST_US, us));
         if (atUs < dueUs) {
             dueUs = atUs;
             if (!ticking) {
@@ -66,31 +66,31 @@ public final class Ticker {
     public void briskIf(boolean hasWork) {
         if (hasWork) {
             within(briskUs);
-            tenure.log().keepTimeUntil(tenure.steadyUs() + briskUs);
+            context.log().keepTimeUntil(context.steadyUs() + briskUs);
         }
     }
 
     private void tick() {
         ticking = true;
         dueUs = Long.MAX_VALUE;
-        tenure.lateness().tickBegins();
+        context.leaderLag().tickBegins();
         duties.run();
-        long restUs = Math.min(LONGEST_US, (tenure.steadyUs() - stirredUs) / 2);
+        long restUs = Math.min(LONGEST_US, (context.steadyUs() - stirredUs) / 2);
         within(
                 restUs < 2 * ROUND_US
                         ? restUs
-                        : restUs - Math.floorMod(tenure.loop().nowUs() + restUs, ROUND_US));
-        dueUs = Math.max(dueUs, tenure.steadyUs() + briskUs);
+                        : restUs - Math.floorMod(context.loop().nowUs() + restUs, ROUND_US));
+        dueUs = Math.max(dueUs, context.steadyUs() + briskUs);
         ticking = false;
         arm();
     }
 
     private void arm() {
-        long inUs = dueUs - tenure.steadyUs();
-        tenure.lateness().expectTick(tenure.loop().longestPollUs(inUs));
+        long inUs = dueUs - context.steadyUs();
+        context.leaderLag().expectTick(context.loop().longestPollUs(inUs));
         timer.cancel();
         // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
-        timer = tenure.loop()
-                .poll(inUs, () -> tenure.loop().execute(() -> tenure.agenda().runQuietly(this::tick)));
+        timer = context.loop()
+                .poll(inUs, () -> context.loop().execute(() -> context.agenda().runQuietly(this::tick)));
     }
 }

@@ -15,7 +15,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Invariants;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
 
@@ -24,7 +24,7 @@ import org.rouse.shard.proto.Progress;
  *
  * <p>A branch does not wait for an older one that it conflicts with. It binds on top of it and is decided after it,
  * so a hot tuple costs no round trip for each user. It queues only behind a claim that is not sealed, was crowded out or defers,
- * a younger holder, a full chain, one of the {@link Convoys}, or an older branch that is queued for one of its bags.
+ * a younger holder, a full chain, one of the {@link CounterBatches}, or an older branch that is queued for one of its bags.
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
@@ -41,36 +41,36 @@ final class Admission {
     /** A transaction that has had more rounds is likely to be searching, with a round for each choice. */
     private static final int FEW_ROUNDS = 8;
 
-    final Crossings crossings;
-    private final Tenure tenure;
+    final ContendedBags contendedBags;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final ChainLimits chains;
     private final Binder binder;
-    private final Convoys convoys;
+    private final CounterBatches counterBatches;
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
     private final Map<String, TreeSet<Branch>> queues = new HashMap<>();
 
     Admission(
-            Tenure tenure,
+            LeaderContext context,
             BagClaims claims,
             ChainLimits chains,
             Binder binder,
             Consumer<Branch> onBound,
             BiConsumer<Branch, Progress> onStopped) {
-        this.tenure = tenure;
+        this.context = context;
         this.claims = claims;
         this.chains = chains;
         this.binder = binder;
-        convoys = new Convoys(tenure, claims);
-        crossings = new Crossings(tenure);
+        counterBatches = new CounterBatches(context, claims);
+        contendedBags = new ContendedBags(context);
         this.onBound = onBound;
         this.onStopped = onStopped;
     }
 
     void admit(Branch branch) {
         branch.youngerHolders = Integer.MAX_VALUE;
-        branch.admittedUs = tenure.steadyUs();
+        branch.admittedUs = context.steadyUs();
         attempt(branch);
     }
 
@@ -112,7 +112,7 @@ final class Admission {
     /** A claim on the bag was sealed or has gone. */
     void freed(String bag) {
         if (queues.containsKey(bag)) {
-            tenure.agenda().soon(() -> serve(bag, false));
+            context.agenda().soon(() -> serve(bag, false));
         }
     }
 
@@ -122,13 +122,13 @@ final class Admission {
      */
     private void serve(String bag, boolean atEnd) {
         TreeSet<Branch> queue = queues.get(bag);
-        Branch passer = queue == null ? null : convoys.passer(queue, bag);
+        Branch passer = queue == null ? null : counterBatches.passer(queue, bag);
         if (passer != null) {
             attempt(passer);
         }
         if (queue != null && !queue.isEmpty() && (passer == null || queue.contains(passer))) {
-            if (!atEnd && !queue.first().behindASearch && convoys.wouldLead(queue.first())) {
-                tenure.agenda().atEnd(() -> serve(bag, true));
+            if (!atEnd && !queue.first().behindASearch && counterBatches.wouldLead(queue.first())) {
+                context.agenda().atEnd(() -> serve(bag, true));
             } else {
                 attempt(queue.first());
             }
@@ -136,7 +136,7 @@ final class Admission {
     }
 
     private void attempt(Branch branch) {
-        tenure.agenda().actFor(branch::culprit, () -> bindOrQueue(branch));
+        context.agenda().actFor(branch::culprit, () -> bindOrQueue(branch));
     }
 
     private void bindOrQueue(Branch branch) {
@@ -149,7 +149,7 @@ final class Admission {
         for (String bag : bags) {
             TreeSet<Branch> queue = queues.get(bag);
             if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.claims.containsKey(bag)) {
-                if (convoys.mayPass(branch, queue.first(), bag)) {
+                if (counterBatches.mayPass(branch, queue.first(), bag)) {
                     passes = true;
                 } else {
                     obstacles.add(queue.first());
@@ -180,7 +180,7 @@ final class Admission {
                 return;
             }
             if (claim(branch, (Binder.Bound) result, obstacles)) {
-                convoys.bound(branch, passes);
+                counterBatches.bound(branch, passes);
                 onBound.accept(branch);
                 return;
             }
@@ -190,7 +190,7 @@ final class Admission {
                     .add(branch);
         }
         branch.behindASearch = obstacles.stream().anyMatch(other -> other.request.getRound() > FEW_ROUNDS);
-        crossings.queued(branch, obstacles);
+        contendedBags.queued(branch, obstacles);
         displaceYounger(branch, obstacles);
     }
 
@@ -218,7 +218,7 @@ final class Admission {
     private boolean takesInTurn(BagClaim claim, Branch branch, Effect effect) {
         String home = branch.txn.getHome();
         return effect instanceof Effect.Take
-                && !home.equals(tenure.building())
+                && !home.equals(context.building())
                 && home.equals(claim.branch.txn.getHome())
                 && claim.effects.stream().anyMatch(Effect.Take.class::isInstance);
     }
@@ -246,8 +246,9 @@ final class Admission {
                                     || takesInTurn(claim, branch, effect)
                                     || (full && claim.device != null))) {
                         boolean commands = effect instanceof Effect.Put command && command.replaces();
-                        boolean follows =
-                                !full && mayFollow(branch, claim.branch, commands) && !convoys.waitsFor(branch, claim);
+                        boolean follows = !full
+                                && mayFollow(branch, claim.branch, commands)
+                                && !counterBatches.waitsFor(branch, claim);
                         (follows ? predecessors : obstacles).add(claim.branch);
                         if ((!commands || claim.movesHolds)
                                 && !(effect instanceof Effect.Put && claim.device == null)) {
@@ -257,7 +258,7 @@ final class Admission {
                 }
             }
             for (BagClaim claim : bound.passed()) {
-                boolean follows = mayFollow(branch, claim.branch, false) && !convoys.waitsFor(branch, claim);
+                boolean follows = mayFollow(branch, claim.branch, false) && !counterBatches.waitsFor(branch, claim);
                 (follows ? predecessors : obstacles).add(claim.branch);
                 restsOn.add(claim.branch);
             }
@@ -288,9 +289,9 @@ final class Admission {
                 .count();
         if (younger > 0 && younger < branch.youngerHolders) {
             branch.youngerHolders = younger;
-            branch.stuckSinceUs = tenure.steadyUs();
+            branch.stuckSinceUs = context.steadyUs();
         }
-        long waitedUs = tenure.steadyUs() - branch.stuckSinceUs;
+        long waitedUs = context.steadyUs() - branch.stuckSinceUs;
         long againInUs = Long.MAX_VALUE;
         for (Branch other : obstacles) {
             if (branch.rank.isBefore(other.rank) && other.end == null) {
@@ -309,7 +310,7 @@ final class Admission {
             branch.patience.cancel();
         }
         boolean stillQueued = !branch.unbound.isEmpty() && againInUs != Long.MAX_VALUE;
-        branch.patience = stillQueued ? tenure.agenda().after(againInUs, () -> attempt(branch)) : null;
+        branch.patience = stillQueued ? context.agenda().after(againInUs, () -> attempt(branch)) : null;
     }
 
     /** A round that has woken devices is dear to repeat, and usually about to end. A slow log makes that end later. */
@@ -323,7 +324,7 @@ final class Admission {
         }
         boolean pastBinding =
                 younger.wantsVotes() || younger.claims.values().stream().anyMatch(BagClaim::wasAsked);
-        long forTheLogUs = Math.min(COMMITS_TO_END * tenure.lateness().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
+        long forTheLogUs = Math.min(COMMITS_TO_END * context.leaderLag().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
         return forTheLogUs + (pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }
 }

@@ -11,8 +11,8 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 
 /**
@@ -34,13 +34,13 @@ final class AwaitedTuples {
 
     private static final int MOST_TUPLES_TRIED = 200;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final Map<String, List<Waiter>> byBag = new HashMap<>();
 
     private static final class Waiter {
         final TxnId txn;
-        final Question question;
+        final BranchQuery question;
         long untilUs;
         boolean keeps;
 
@@ -48,15 +48,15 @@ final class AwaitedTuples {
         @Nullable
         Rank foundAt;
 
-        Waiter(TxnId txn, Question question, long untilUs) {
+        Waiter(TxnId txn, BranchQuery question, long untilUs) {
             this.txn = txn;
             this.question = question;
             this.untilUs = untilUs;
         }
     }
 
-    AwaitedTuples(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    AwaitedTuples(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
@@ -64,12 +64,12 @@ final class AwaitedTuples {
         if (branch.urgency != Urgency.SAFETY) {
             return;
         }
-        Question question = Question.of(branch, tenure);
-        long untilUs = tenure.steadyUs() + Math.min(REMEMBERED_US, branch.request.getLeftUs());
+        BranchQuery question = BranchQuery.of(branch, context);
+        long untilUs = context.steadyUs() + Math.min(REMEMBERED_US, branch.request.getLeftUs());
         for (Line line : branch.unbound) {
             if (line instanceof Line.Seek seek
                     && seek.verb().binds()
-                    && tenure.plan().stores().contains(seek.bag())) {
+                    && context.plan().stores().contains(seek.bag())) {
                 drop(seek.bag(), waiter -> waiter.txn.equals(branch.txn) && waiter.question.equals(question));
                 List<Waiter> waiters = byBag.computeIfAbsent(seek.bag(), any -> new ArrayList<>());
                 if (waiters.size() < MOST_WAITERS_ON_A_BAG) {
@@ -81,7 +81,7 @@ final class AwaitedTuples {
 
     void met(Branch branch) {
         if (branch.urgency == Urgency.SAFETY && !byBag.isEmpty()) {
-            Question question = Question.of(branch, tenure);
+            BranchQuery question = BranchQuery.of(branch, context);
             for (String bag : branch.unboundBags()) {
                 drop(bag, waiter -> waiter.txn.equals(branch.txn) && isOverAfter(waiter, question, branch));
             }
@@ -98,7 +98,7 @@ final class AwaitedTuples {
             for (Waiter waiter : byBag.getOrDefault(effect.bag(), List.of())) {
                 if (effect instanceof Effect.Take take && !hasLapsed(waiter) && wouldUse(waiter, take, branch)) {
                     kept = true;
-                    waiter.untilUs = waiter.keeps ? waiter.untilUs : tenure.steadyUs() + KEPT_US;
+                    waiter.untilUs = waiter.keeps ? waiter.untilUs : context.steadyUs() + KEPT_US;
                     waiter.keeps = true;
                 }
             }
@@ -115,12 +115,12 @@ final class AwaitedTuples {
     }
 
     void tick() {
-        tenure.ticker().briskIf(!byBag.isEmpty());
+        context.ticker().briskIf(!byBag.isEmpty());
         dropAll(this::hasLapsed);
     }
 
     /** Each look ranks later than the last, and a head start earlier. */
-    private static boolean isOverAfter(Waiter waiter, Question question, Branch branch) {
+    private static boolean isOverAfter(Waiter waiter, BranchQuery question, Branch branch) {
         if (!waiter.question.equals(question)) {
             return false;
         }
@@ -132,12 +132,12 @@ final class AwaitedTuples {
     }
 
     private boolean hasLapsed(Waiter waiter) {
-        return tenure.steadyUs() >= waiter.untilUs
-                || waiter.question.siteVersion() != tenure.plan().source().getVersion();
+        return context.steadyUs() >= waiter.untilUs
+                || waiter.question.siteVersion() != context.plan().source().getVersion();
     }
 
     private boolean wouldUse(Waiter waiter, Effect.Take take, Branch taker) {
-        Rationed bags = new Rationed(claims.seenBy(taker), tenure.indexer(), MOST_TUPLES_TRIED);
+        BoundedBags bags = new BoundedBags(claims.seenBy(taker), context.indexer(), MOST_TUPLES_TRIED);
         return waiter.question.solve(bags, end -> {}) instanceof Matcher.Solution solution
                 && solution.effects().stream()
                         .anyMatch(effect -> (effect instanceof Effect.Take || effect instanceof Effect.Read)
@@ -160,7 +160,7 @@ final class AwaitedTuples {
             byBag.remove(bag);
         }
         if (gone.stream().anyMatch(waiter -> waiter.keeps)) {
-            tenure.wakeups().signal(bag);
+            context.wakeups().signal(bag);
         }
     }
 }

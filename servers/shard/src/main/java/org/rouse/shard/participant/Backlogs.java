@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 
 /**
  * The sensors that are still reporting what they sampled during an outage. No vote of theirs counts until the log has it
@@ -19,17 +19,17 @@ final class Backlogs {
     /** A device does not say which of its samples is the last, so one that is quiet for so long is taken to be done. */
     private static final long NEXT_REPORT_US = 3_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Map<String, Run> runs = new HashMap<>();
 
     private record Run(int lateSamples, long heardUs) {}
 
-    Backlogs(Tenure tenure) {
-        this.tenure = tenure;
+    Backlogs(LeaderContext context) {
+        this.context = context;
     }
 
     void logged(String device, long takenUs) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         if (nowUs - takenUs >= LATE_US) {
             runs.merge(device, new Run(1, nowUs), (run, one) -> new Run(run.lateSamples + 1, nowUs));
         } else if (!runs.isEmpty()) {
@@ -38,7 +38,7 @@ final class Backlogs {
     }
 
     void tick() {
-        runs.values().removeIf(run -> tenure.steadyUs() - run.heardUs >= NEXT_REPORT_US);
+        runs.values().removeIf(run -> context.steadyUs() - run.heardUs >= NEXT_REPORT_US);
     }
 
     /** The first sensor among these that the branch had better wait for. A {@code safety} one takes its chance. */
@@ -48,7 +48,7 @@ final class Backlogs {
             Run run = runs.get(effect.bag());
             if (run != null
                     && run.lateSamples >= LATE_IN_A_ROW
-                    && BagClaim.looksAtASensor(tenure.plan().devices().get(effect.bag()), effect)) {
+                    && BagClaim.looksAtASensor(context.plan().devices().get(effect.bag()), effect)) {
                 return effect.bag();
             }
         }

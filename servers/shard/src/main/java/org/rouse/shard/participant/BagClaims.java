@@ -15,7 +15,7 @@ import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Invariants;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.QueuedTuples;
@@ -28,7 +28,7 @@ import org.rouse.tuples.Tuple;
 final class BagClaims {
     private static final Held NOTHING = new Held(List.of(), List.of(), List.of());
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Map<String, Held> byBag = new HashMap<>();
     /** The bags that are being vacated for a new version of the site. */
     Set<String> closed = Set.of();
@@ -36,8 +36,8 @@ final class BagClaims {
     /** Readers are kept apart, since thousands may look at one sensor and nobody who binds has to heed them. */
     private record Held(List<BagClaim> ordered, List<BagClaim> readers, List<NumberedPart> parts) {}
 
-    BagClaims(Tenure tenure) {
-        this.tenure = tenure;
+    BagClaims(LeaderContext context) {
+        this.context = context;
     }
 
     /** The claims on the bag that a later branch may conflict with. */
@@ -131,15 +131,15 @@ final class BagClaims {
                 prepared.getRankUs(),
                 prepared.getUrgency());
         for (Op op : prepared.getOpsList()) {
-            Effect effect = Ops.effect(op, tenure.plan());
-            DeviceSpec device = tenure.plan().devices().get(op.getBag());
+            Effect effect = Ops.effect(op, context.plan());
+            DeviceSpec device = context.plan().devices().get(op.getBag());
             if (device == null || DeviceLines.point(device, effect) >= 0) {
                 BagClaim claim = bind(branch, effect);
                 claim.sealed = true;
                 if (device != null && claim.part == null) {
                     NumberedPart shared = numbered(claim.bag, op.getNumber());
                     NumberedPart part = shared != null ? shared : newPart(device, op.getNumber());
-                    part.vouched(tenure.steadyUs());
+                    part.vouched(context.steadyUs());
                     serve(claim, part);
                 }
             }
@@ -164,7 +164,7 @@ final class BagClaims {
 
     /** The lowest of the device's numbers that is not over. It is true of the log once what is proposed commits. */
     long floor(String device) {
-        long floor = tenure.state().device(device).floor();
+        long floor = context.state().device(device).floor();
         for (NumberedPart part : parts(device)) {
             floor = Math.min(floor, part.number);
         }
@@ -173,7 +173,7 @@ final class BagClaims {
 
     /** Numbers are reserved at binding, before the log has them. */
     long nextNumber(String device) {
-        long next = tenure.state().device(device).nextNumber();
+        long next = context.state().device(device).nextNumber();
         for (NumberedPart part : parts(device)) {
             next = Math.max(next, part.number + 1);
         }
@@ -194,7 +194,7 @@ final class BagClaims {
         return new Bags() {
             @Override
             public Iterator<Entry> find(String bag, Pattern pattern) {
-                Iterator<Entry> found = tenure.state().shelves().find(bag, pattern);
+                Iterator<Entry> found = context.state().shardBags().find(bag, pattern);
                 List<BagClaim> claims = on(bag);
                 if (claims.isEmpty()) {
                     return found;
@@ -212,9 +212,9 @@ final class BagClaims {
 
             @Override
             public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
-                return tenure.plan().devices().containsKey(bag)
+                return context.plan().devices().containsKey(bag)
                         ? putOnDevice(branch.claims.get(bag), bag, tuple, earlier)
-                        : new Effect.Put(bag, new Entry(tenure.uniqueId(), tuple), false);
+                        : new Effect.Put(bag, new Entry(context.uniqueId(), tuple), false);
             }
         };
     }
@@ -225,7 +225,7 @@ final class BagClaims {
             index += effect.bag().equals(bag) ? 1 : 0;
         }
         long id = DeviceTupleIds.put(own == null || own.part == null ? nextNumber(bag) : own.number(), index);
-        return new Effect.Put(bag, new Entry(id, tuple), tenure.plan().role(bag, tuple) == PointSpec.Role.ACTUATOR);
+        return new Effect.Put(bag, new Entry(id, tuple), context.plan().role(bag, tuple) == PointSpec.Role.ACTUATOR);
     }
 
     private BagClaim bind(Branch branch, Effect effect) {
@@ -248,8 +248,8 @@ final class BagClaims {
     }
 
     private BagClaim open(Branch branch, String bag) {
-        BagClaim claim = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
-        claim.boundWallUs = tenure.loop().wallUs();
+        BagClaim claim = new BagClaim(branch, bag, context.plan().devices().get(bag));
+        claim.boundWallUs = context.loop().wallUs();
         branch.claims.put(bag, claim);
         return claim;
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -23,8 +23,8 @@ import org.rouse.rules.UnvotedLines;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.battery.Rations;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.battery.BatteryAdmission;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Condition;
@@ -36,14 +36,14 @@ import org.rouse.tuples.Value;
 final class Binder {
     private static final int MOST_TUPLES_IN_A_BAG = 2_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
-    private final Reach reach;
+    private final Reachability reach;
     private final Backlogs backlogs;
-    private final Promises promises;
+    private final PointReservations promises;
     private final Searches searches;
     private final AwaitedTuples awaited;
-    private final StilledBags stilled;
+    private final SearchLocks stilled;
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
@@ -60,28 +60,28 @@ final class Binder {
     record Stopped(Progress progress) implements Result {}
 
     Binder(
-            Tenure tenure,
+            LeaderContext context,
             BagClaims claims,
-            Reach reach,
+            Reachability reach,
             Backlogs backlogs,
-            Promises promises,
+            PointReservations promises,
             Searches searches,
             AwaitedTuples awaited,
-            StilledBags stilled,
+            SearchLocks stilled,
             InterlockGuard interlockGuard) {
         this.searches = searches;
         this.awaited = awaited;
         this.stilled = stilled;
         this.interlockGuard = interlockGuard;
-        this.tenure = tenure;
+        this.context = context;
         this.claims = claims;
         this.reach = reach;
         this.backlogs = backlogs;
         this.promises = promises;
-        owedRoom = new OwedRoom(tenure, claims);
-        holdGuard = new HoldGuard(tenure, claims);
-        rechecks = new Rechecks(tenure, claims);
-        passedTuples = new PassedTuples(tenure, claims);
+        owedRoom = new OwedRoom(context, claims);
+        holdGuard = new HoldGuard(context, claims);
+        rechecks = new Rechecks(context, claims);
+        passedTuples = new PassedTuples(context, claims);
     }
 
     Result bind(Branch branch) {
@@ -144,7 +144,7 @@ final class Binder {
     /** The dead ends in store bags. On a device every write is ordered after every claim already. */
     private List<DeadEnd> inStores(DeadEnds met) {
         List<DeadEnd> ends = met.all();
-        ends.removeIf(end -> !tenure.plan().stores().contains(end.bag()));
+        ends.removeIf(end -> !context.plan().stores().contains(end.bag()));
         return ends;
     }
 
@@ -172,9 +172,9 @@ final class Binder {
             if (claims.closed.contains(bag)) {
                 return branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, bag, "the site is changing");
             }
-            DeviceSpec device = tenure.plan().devices().get(bag);
+            DeviceSpec device = context.plan().devices().get(bag);
             String flaw = null;
-            if (!tenure.plan().owns(bag)) {
+            if (!context.plan().owns(bag)) {
                 flaw = "there is no such bag";
             } else if (device != null && line instanceof Line.Seek seek) {
                 flaw = DeviceLines.flaw(device, seek);
@@ -198,8 +198,8 @@ final class Binder {
     /** The mirror of a device that cannot be reached proves nothing. */
     private Progress unmet(Branch branch, int line) {
         String bag = bagNear(branch, line);
-        DeviceSpec device = tenure.plan().devices().get(bag);
-        if (device != null && tenure.state().device(bag).incarnation() == 0) {
+        DeviceSpec device = context.plan().devices().get(bag);
+        if (device != null && context.state().device(bag).incarnation() == 0) {
             return requireNonNull(reach.seek(branch, List.of(device)));
         }
         String text = RuleText.print(List.of(branch.unbound.get(line))).strip();
@@ -209,7 +209,7 @@ final class Binder {
     private @Nullable Progress objection(Branch branch, List<Effect> effects) {
         Map<String, DeviceSpec> devices = new LinkedHashMap<>();
         for (Effect effect : effects) {
-            DeviceSpec device = tenure.plan().devices().get(effect.bag());
+            DeviceSpec device = context.plan().devices().get(effect.bag());
             Progress objection = effect.eventual() instanceof Effect.Put put
                     ? objection(branch, device, put)
                     : effect.eventual() instanceof Effect.Claim claim ? objection(branch, device, claim) : null;
@@ -217,7 +217,7 @@ final class Binder {
                 return objection;
             }
             if (device != null) {
-                if (!tenure.state().device(effect.bag()).fits()) {
+                if (!context.state().device(effect.bag()).fits()) {
                     return branch.failed(
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
                 }
@@ -233,7 +233,7 @@ final class Binder {
                 devices.put(effect.bag(), device);
             }
         }
-        Progress held = DerivedBagGuard.objection(tenure, branch, effects);
+        Progress held = DerivedBagGuard.objection(context, branch, effects);
         held = held != null ? held : holdGuard.objection(branch, effects);
         held = held != null ? held : interlockGuard.objection(branch, effects);
         if (held != null) {
@@ -244,8 +244,8 @@ final class Binder {
             return nok(
                     branch,
                     overfilled,
-                    "the bags of " + tenure.building() + " are full at "
-                            + (tenure.state().ownHeapBytes() >> 20)
+                    "the bags of " + context.building() + " are full at "
+                            + (context.state().ownHeapBytes() >> 20)
                             + " MiB; take tuples out, or give the coordinators more heap");
         }
         String kept = promises.firstBagKeptFrom(branch, effects);
@@ -271,7 +271,7 @@ final class Binder {
             return branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, behind, "the device is still reporting older readings");
         }
-        Progress open = OpenBreakers.objection(tenure.rations(), branch, devices.values());
+        Progress open = OpenBreakers.objection(context.batteryAdmission(), branch, devices.values());
         if (open != null) {
             return open;
         }
@@ -286,7 +286,9 @@ final class Binder {
     private @Nullable Progress objection(Branch branch, @Nullable DeviceSpec device, Effect.Put put) {
         if (device == null) {
             boolean full = !branch.request.getFollowUp()
-                    && requireNonNull(tenure.state().shelves().bag(put.bag())).size() >= MOST_TUPLES_IN_A_BAG;
+                    && requireNonNull(context.state().shardBags().bag(put.bag()))
+                                    .size()
+                            >= MOST_TUPLES_IN_A_BAG;
             return full ? nok(branch, put.bag(), "the bag is full at " + MOST_TUPLES_IN_A_BAG + " tuples") : null;
         }
         String flaw = DeviceLines.flaw(device, put.entry().tuple());
@@ -306,7 +308,7 @@ final class Binder {
     }
 
     private @Nullable String fault(DeviceSpec device, Effect effect) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         // Only its gateway knows which slots of a BACnet controller are filled, and so whether the command outranks
         // them.
         boolean mayOutrank = device.hasBacnet() && state.condition() == Fitness.OVERRIDE;
@@ -322,7 +324,7 @@ final class Binder {
 
     /** What an earlier commit has promised is never refused or held back. */
     private @Nullable Progress rationed(Branch branch, DeviceSpec device) {
-        Rations.Ruling ruling = tenure.rations().rule(device, branch.spender(), branch.txn);
+        BatteryAdmission.Ruling ruling = context.batteryAdmission().rule(device, branch.spender(), branch.txn);
         if (ruling.waitUs() == 0 || branch.request.getFollowUp()) {
             return null;
         }
@@ -344,16 +346,16 @@ final class Binder {
         for (Effect effect : effects) {
             growth += growth(effect);
             bag = effect.eventual() instanceof Effect.Put
-                            && tenure.plan().stores().contains(effect.bag())
+                            && context.plan().stores().contains(effect.bag())
                     ? effect.bag()
                     : bag;
         }
-        long bytes = tenure.state().ownHeapBytes() + growth;
+        long bytes = context.state().ownHeapBytes() + growth;
         // A flood must not stop the safety rules, so they may go a quarter further.
         long counted = branch.urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes;
         if (bag == null
                 || branch.request.getFollowUp()
-                || tenure.heap().tuples().permits(tenure.building(), counted)) {
+                || context.heapLimits().tuples().permits(context.building(), counted)) {
             return null;
         }
         for (BagClaim claim : branch.claims.values()) {
@@ -371,8 +373,8 @@ final class Binder {
 
     private @Nullable Progress refusal(Branch branch, DeviceSpec device, Tuple command) {
         String refusal = command.size() < 2 ? null : DeviceLines.refusal(device, command);
-        if (refusal == null && Wiring.isWired(device)) {
-            refusal = FormerGateways.objection(tenure, device, command.get(0));
+        if (refusal == null && WiredSpecs.isWired(device)) {
+            refusal = FormerGateways.objection(context, device, command.get(0));
         }
         return refusal == null ? null : nok(branch, device.getName(), refusal);
     }
@@ -412,7 +414,7 @@ final class Binder {
                     if (position == 1
                             && variable != null
                             && branch.request.getSentList().contains(variable)
-                            && BagClaim.looksAtASensor(tenure.plan().devices().get(read.bag()), read)) {
+                            && BagClaim.looksAtASensor(context.plan().devices().get(read.bag()), read)) {
                         branch.pins.put(variable, read);
                     } else if (variable != null && exact.contains(variable)) {
                         conditions.set(

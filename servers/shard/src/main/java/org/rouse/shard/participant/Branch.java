@@ -22,10 +22,10 @@ import org.rouse.rules.Line;
 import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.battery.Spender;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
@@ -162,12 +162,12 @@ final class Branch {
         return progress(status).setReason(reason).setBag(bag).setDetail(detail).build();
     }
 
-    Progress.Builder done(Tenure tenure) {
+    Progress.Builder done(LeaderContext context) {
         Progress.Builder done = progress(Progress.Status.DONE)
-                .setTookUs(tenure.steadyUs() - requestedUs)
-                .setVoteAgeUs(voteAgeUs(tenure));
+                .setTookUs(context.steadyUs() - requestedUs)
+                .setVoteAgeUs(voteAgeUs(context));
         Bindings.write(bindings).forEach(done::addBindings);
-        noteFirstExpiry(done, tenure.state(), tenure.steadyUs());
+        noteFirstExpiry(done, context.state(), context.steadyUs());
         if (!pins.isEmpty()) {
             Map<String, Value> values = new LinkedHashMap<>();
             pins.forEach((variable, read) -> values.put(
@@ -261,11 +261,11 @@ final class Branch {
     }
 
     /** The age of the branch's oldest vote that vouches for the room. */
-    long voteAgeUs(Tenure tenure) {
+    long voteAgeUs(LeaderContext context) {
         long ageUs = 0;
         for (BagClaim claim : claims.values()) {
             if (claim.senses && claim.part != null && claim.part.hasVote()) {
-                ageUs = Math.max(ageUs, claim.part.voteAgeUs(tenure));
+                ageUs = Math.max(ageUs, claim.part.voteAgeUs(context));
             }
         }
         return ageUs;
@@ -293,8 +293,8 @@ final class Branch {
         return Spender.of(request.getCause(), request.getOnReadings(), urgency, timeUs);
     }
 
-    Culprit culprit() {
-        return new Culprit.Branch(txn, round);
+    ErrorSource culprit() {
+        return new ErrorSource.Branch(txn, round);
     }
 
     Progress lost(String bag, String detail) {

@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.shard.leading.Invariants;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Resolved;
 
 /** Commits and aborts branches, frees what they held, and carries each ending on to the branches that are chained to it. */
 final class BranchEndings {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final Admission admission;
     private final ChainLimits chains;
-    private final Promises promises;
+    private final PointReservations promises;
     private final HoldGuard holdGuard;
     private final Searches searches;
     private final WideRounds wideRounds;
@@ -34,17 +34,17 @@ final class BranchEndings {
     }
 
     BranchEndings(
-            Tenure tenure,
+            LeaderContext context,
             BagClaims claims,
             Admission admission,
             ChainLimits chains,
-            Promises promises,
+            PointReservations promises,
             HoldGuard holdGuard,
             Searches searches,
             WideRounds wideRounds,
             PartEndings parts,
             Listener listener) {
-        this.tenure = tenure;
+        this.context = context;
         this.claims = claims;
         this.admission = admission;
         this.chains = chains;
@@ -61,7 +61,7 @@ final class BranchEndings {
         Invariants.check(
                 branch.prepared
                         || branch.claims.isEmpty()
-                        || branch.txn.getHome().equals(tenure.building()),
+                        || branch.txn.getHome().equals(context.building()),
                 "another shard's branch that holds anything commits only once it is prepared");
         while (!branch.predecessors.isEmpty()) {
             commit(branch.predecessors.iterator().next());
@@ -70,7 +70,7 @@ final class BranchEndings {
         resolve(branch, true);
         promises.committed(branch);
         holdGuard.committed(branch);
-        InterlockGuard.committed(branch, tenure);
+        InterlockGuard.committed(branch, context);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);
@@ -92,9 +92,9 @@ final class BranchEndings {
                     if (successor.prepared) {
                         // Until the log has this abort, the next leader would take the successor's commit for this
                         // one's too.
-                        successor.awaitLog(tenure.log());
+                        successor.awaitLog(context.log());
                     }
-                    tenure.agenda().soon(() -> listener.mayGoOn(successor));
+                    context.agenda().soon(() -> listener.mayGoOn(successor));
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
                     successor.gaveWayIn = successor.firstBagAmong(branch.claims.keySet());
@@ -113,17 +113,17 @@ final class BranchEndings {
             Resolved.Builder resolved = Resolved.newBuilder()
                     .setTxn(branch.txn)
                     .setCommit(commit)
-                    .setSteadyUs(tenure.steadyUs())
+                    .setSteadyUs(context.steadyUs())
                     .addAllTimings(branch.timings);
             if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }
-            if (branch.decidedUs != null && tenure.clusterVersion() >= 4) {
+            if (branch.decidedUs != null && context.clusterVersion() >= 4) {
                 resolved.setDecidedSteadyUs(branch.decidedUs);
             }
-            tenure.log()
+            context.log()
                     .recordAsOf(
-                            requireNonNullElse(branch.decidedUs, tenure.steadyUs()),
+                            requireNonNullElse(branch.decidedUs, context.steadyUs()),
                             Fact.newBuilder().setResolved(resolved));
         }
         parts.charge(branch, commit);
@@ -132,7 +132,7 @@ final class BranchEndings {
             searches.resolved(claim, commit);
             admission.freed(claim.bag);
             if (claim.sealed && (claim.writes || branch.prepared)) {
-                tenure.wakeups().signal(claim.bag);
+                context.wakeups().signal(claim.bag);
             }
             parts.end(claim, commit);
         }

@@ -8,7 +8,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Tuple;
 
@@ -17,12 +17,12 @@ final class DerivedBagGuard {
     private DerivedBagGuard() {}
 
     /** A follow-up cannot be refused. What it puts wrongly is passed over, or put right. */
-    static @Nullable Progress objection(Tenure tenure, Branch branch, List<Effect> effects) {
-        if (tenure.plan().derivations().isEmpty() || branch.request.getFollowUp()) {
+    static @Nullable Progress objection(LeaderContext context, Branch branch, List<Effect> effects) {
+        if (context.plan().derivations().isEmpty() || branch.request.getFollowUp()) {
             return null;
         }
         for (Effect effect : effects) {
-            Derivation derivation = tenure.plan().derivations().get(effect.bag());
+            Derivation derivation = context.plan().derivations().get(effect.bag());
             if (derivation == null || !effect.eventual().writes()) {
                 continue;
             }
@@ -39,7 +39,7 @@ final class DerivedBagGuard {
                     ? setting.objectionTo(tuple)
                     : "only its building changes this bag";
             if (objection == null
-                    && requireNonNull(tenure.state().shelves().bag(effect.bag()))
+                    && requireNonNull(context.state().shardBags().bag(effect.bag()))
                                     .size()
                             > Setting.MOST_ORDERS
                     && effects.stream()

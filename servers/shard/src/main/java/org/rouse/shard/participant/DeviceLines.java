@@ -3,7 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -84,7 +84,7 @@ final class DeviceLines {
         }
         PointSpec spec = device.getPoints(point);
         return spec.getRole() == PointSpec.Role.ACTUATOR
-                        && (spec.hasInitial() || claim.releases() || Wiring.relinquishes(device, spec.getName()))
+                        && (spec.hasInitial() || claim.releases() || WiredSpecs.relinquishes(device, spec.getName()))
                 ? null
                 : "hold and release need an actuator with an initial value to fall back to";
     }

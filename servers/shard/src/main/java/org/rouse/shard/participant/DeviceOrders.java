@@ -17,7 +17,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Numbered;
@@ -37,12 +37,12 @@ final class DeviceOrders {
      */
     private static final long UNDELIVERED_AFTER_US = 4_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final BagClaims claims;
 
-    DeviceOrders(Tenure tenure, Cells cells, BagClaims claims) {
-        this.tenure = tenure;
+    DeviceOrders(LeaderContext context, Cells cells, BagClaims claims) {
+        this.context = context;
         this.cells = cells;
         this.claims = claims;
     }
@@ -89,28 +89,28 @@ final class DeviceOrders {
     void commitAsHomeHas(DeviceSpec device, long number, Effort effort) {
         send(device, commitItem(device, number, effort));
         ShardItem.Builder again = commitItem(device, number, effort).setFloor(claims.floor(device.getName()));
-        tenure.log().afterCommit(() -> {
-            if (tenure.state().device(device.getName()).pending().containsKey(number)) {
+        context.log().afterCommit(() -> {
+            if (context.state().device(device.getName()).pending().containsKey(number)) {
                 send(device, again);
             }
         });
     }
 
     void commitAgain(DeviceSpec device, PendingPart part) {
-        if (part.getInSnapshot() && !tenure.state().device(device.getName()).hasTakenItsSnapshot()) {
+        if (part.getInSnapshot() && !context.state().device(device.getName()).hasTakenItsSnapshot()) {
             return;
         }
         int width =
-                tenure.state().pending().getOrDefault(part.getTxn(), Set.of()).size();
-        boolean awaited = tenure.steadyUs() - part.getSinceSteadyUs() >= UNDELIVERED_AFTER_US
-                || !tenure.state().staged().on(device.getName()).isEmpty();
+                context.state().pending().getOrDefault(part.getTxn(), Set.of()).size();
+        boolean awaited = context.steadyUs() - part.getSinceSteadyUs() >= UNDELIVERED_AFTER_US
+                || !context.state().staged().on(device.getName()).isEmpty();
         commit(device, part.getNumber(), effort(part.getTxn(), part.getUrgency(), width, awaited));
     }
 
     /** Makes sure that no part is ever given a number that the device has taken by itself. */
     void spend(DeviceSpec device, long number) {
-        if (number >= tenure.state().device(device.getName()).nextNumber()) {
-            tenure.log()
+        if (number >= context.state().device(device.getName()).nextNumber()) {
+            context.log()
                     .record(Fact.newBuilder()
                             .setNumbered(Numbered.newBuilder()
                                     .addParts(PartId.newBuilder()
@@ -132,12 +132,12 @@ final class DeviceOrders {
         afterCommit(
                 device,
                 ShardItem.newBuilder()
-                        .setLogged(tenure.state().device(device.getName()).loggedSample()));
+                        .setLogged(context.state().device(device.getName()).loggedSample()));
     }
 
     /** No part can commit until the device has accepted this, so every repeat of it has the same tuples. */
     void welcome(DeviceSpec device) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         Welcome.Builder welcome = Welcome.newBuilder().setNonce(state.nonce()).setIncarnation(state.incarnation());
         if (state.fits()) {
             addSnapshot(device, state, welcome);
@@ -146,9 +146,9 @@ final class DeviceOrders {
     }
 
     private void addSnapshot(DeviceSpec device, DeviceState state, Welcome.Builder welcome) {
-        for (Entry entry : tenure.state().shelves().entries(device.getName())) {
+        for (Entry entry : context.state().shardBags().entries(device.getName())) {
             int point = Plan.pointIndex(device, entry.tuple().get(0));
-            PointSpec.Role role = tenure.plan().role(device.getName(), entry.tuple());
+            PointSpec.Role role = context.plan().role(device.getName(), entry.tuple());
             if (role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT) {
                 welcome.addTuples(Welcome.Held.newBuilder()
                         .setPoint(state.indexOnDevice(point))
@@ -157,7 +157,7 @@ final class DeviceOrders {
             }
         }
         for (Holding hold : state.holds()) {
-            long leftMs = (ActuatorHolds.endsUs(hold, tenure.steadyUs()) - tenure.steadyUs()) / 1000;
+            long leftMs = (ActuatorHolds.endsUs(hold, context.steadyUs()) - context.steadyUs()) / 1000;
             // A log of release 0.2.0 can have a hold on a point that is gone.
             if (Plan.pointIndex(device, Value.of(ActuatorHolds.point(hold))) < 0) {
                 continue;
@@ -191,7 +191,7 @@ final class DeviceOrders {
     }
 
     private ShardItem.Builder prepare(NumberedPart part) {
-        DeviceState state = tenure.state().device(part.device.getName());
+        DeviceState state = context.state().device(part.device.getName());
         Prepare.Builder prepare = Prepare.newBuilder()
                 .setNumber(part.number)
                 .setAsk(part.ask())
@@ -224,21 +224,21 @@ final class DeviceOrders {
     private void onceLogged(NumberedPart part, ShardItem.Builder prepare) {
         int ask = part.ask();
         prepare.setFloor(claims.floor(part.device.getName()));
-        tenure.log().afterCommit(() -> {
+        context.log().afterCommit(() -> {
             if (part.ask() == ask) {
-                part.askedUs = part.logged || ask == 0 ? part.askedUs : tenure.steadyUs();
+                part.askedUs = part.logged || ask == 0 ? part.askedUs : context.steadyUs();
                 cells.send(part.device, prepare);
             }
             part.logged = true;
         });
         if (prepare.getPrepare().getEffort().getUrgency() == Effort.Lane.SAFETY) {
-            tenure.log().hurryForSafety();
+            context.log().hurryForSafety();
         }
     }
 
     private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
         Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
-        PendingPart part = tenure.state().device(device.getName()).pending().get(number);
+        PendingPart part = context.state().device(device.getName()).pending().get(number);
         if (part != null && part.hasValue()) {
             commit.setValue(part.getValue());
         }
@@ -253,14 +253,14 @@ final class DeviceOrders {
 
     private void afterCommit(DeviceSpec device, ShardItem.Builder item) {
         item.setFloor(claims.floor(device.getName()));
-        tenure.log().afterCommit(() -> send(device, item));
+        context.log().afterCommit(() -> send(device, item));
     }
 
     private void send(DeviceSpec device, ShardItem.Builder item) {
         if (item.hasCommit()) {
-            tenure.trace().toldToCommit(device.getName(), item.getCommit().getNumber());
+            context.trace().toldToCommit(device.getName(), item.getCommit().getNumber());
         } else if (item.hasRelease()) {
-            tenure.trace().released(device.getName(), item.getRelease());
+            context.trace().released(device.getName(), item.getRelease());
         }
         cells.send(device, item);
     }

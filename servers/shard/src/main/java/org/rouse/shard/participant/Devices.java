@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
@@ -23,7 +23,7 @@ import org.rouse.platform.TokenBucket;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.interlock.JoinOrder;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
@@ -32,10 +32,10 @@ import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
-import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.JoinSnapshots;
 import org.rouse.shard.state.SkippedReadings;
-import org.rouse.shard.state.Snapshots;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
@@ -46,16 +46,16 @@ public final class Devices implements Cells.Listener {
     private static final int JOINS_AT_ONCE = 8;
     private static final long HOLDS_LOOK_EVERY_US = 200_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final DeviceOrders orders;
-    private final Reach reach;
+    private final Reachability reach;
     private final JoinOrder joinOrder;
     private final Backlogs backlogs;
-    private final Ballots ballots;
+    private final VoteCounter voteCounter;
     private final Offers offers;
-    private final Nameplates nameplates;
-    private final Summaries summaries;
+    private final NameplateLog nameplateLog;
+    private final ReadingMerger readingMerger;
     private final TimedParts timedParts;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Heard>> earlySamples = new HashMap<>();
@@ -66,33 +66,33 @@ public final class Devices implements Cells.Listener {
     private long nextHoldsLookUs;
 
     Devices(
-            Tenure tenure,
+            LeaderContext context,
             BagClaims claims,
             DeviceOrders orders,
-            Reach reach,
+            Reachability reach,
             Backlogs backlogs,
-            Ballots ballots,
+            VoteCounter voteCounter,
             Offers offers,
-            Nameplates nameplates,
-            Summaries summaries,
+            NameplateLog nameplateLog,
+            ReadingMerger readingMerger,
             Consumer<TxnId> onApplied) {
-        this.nameplates = nameplates;
-        this.summaries = summaries;
-        timedParts = new TimedParts(tenure);
+        this.nameplateLog = nameplateLog;
+        this.readingMerger = readingMerger;
+        timedParts = new TimedParts(context);
         this.offers = offers;
-        this.tenure = tenure;
+        this.context = context;
         this.claims = claims;
         this.orders = orders;
         this.reach = reach;
-        joinOrder = new JoinOrder(tenure);
+        joinOrder = new JoinOrder(context);
         this.backlogs = backlogs;
-        this.ballots = ballots;
-        expiry = new EventExpiry(tenure, ballots);
+        this.voteCounter = voteCounter;
+        expiry = new EventExpiry(context, voteCounter);
         this.onApplied = onApplied;
     }
 
     public void followPlan() {
-        nameplates.followPlan();
+        nameplateLog.followPlan();
         expiry.followPlan();
     }
 
@@ -113,12 +113,12 @@ public final class Devices implements Cells.Listener {
     }
 
     private void drop(String device, PendingPart part, String why, boolean certain) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setDropped(Dropped.newBuilder()
                                 .setDevice(device)
                                 .setNumber(part.getNumber())
-                                .setWallUs(tenure.loop().wallUs())
+                                .setWallUs(context.loop().wallUs())
                                 .setWhy(why)
                                 .setCertain(certain)));
         onApplied.accept(part.getTxn());
@@ -131,7 +131,7 @@ public final class Devices implements Cells.Listener {
 
     @Override
     public Member member(DeviceSpec device) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         HeardInPause former = requireNonNullElse(state.beforeResume(), HeardInPause.getDefaultInstance());
         return Member.newBuilder()
                 .setFormerIncarnation(former.getIncarnation())
@@ -144,62 +144,62 @@ public final class Devices implements Cells.Listener {
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
                 .putAllBriefHoldsLeftMs(
-                        Wiring.isWired(device)
-                                ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs())
+                        WiredSpecs.isWired(device)
+                                ? ActuatorHolds.leftOfBriefMs(state.holds(), context.steadyUs())
                                 : Map.of())
-                .setOverridden(Wiring.isWired(device) && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
-                .setRadioVersion(Fittings.radioVersion(tenure.state(), device))
+                .setOverridden(WiredSpecs.isWired(device) && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
+                .setRadioVersion(ConfigurationCheck.radioVersion(context.state(), device))
                 .build();
     }
 
     @Override
     public void sessionOpened(DeviceSpec device) {
         reach.sessionOpened(device);
-        tenure.state().device(device.getName()).pending().values().forEach(part -> orders.commitAgain(device, part));
-        ballots.sessionOpened(device);
+        context.state().device(device.getName()).pending().values().forEach(part -> orders.commitAgain(device, part));
+        voteCounter.sessionOpened(device);
     }
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         if (item.hasSilent()) {
             reach.silent(device);
-            ballots.silent(device);
+            voteCounter.silent(device);
             return;
         }
         if (item.hasOrphan()) {
             if (item.getIncarnation() == state.incarnation()
                     && item.getOrphan() < state.nextNumber()
                     && claims.numbered(device.getName(), item.getOrphan()) == null) {
-                ballots.tellOutcome(device, item.getOrphan());
+                voteCounter.tellOutcome(device, item.getOrphan());
             }
             return;
         }
         reach.heard(device);
-        nameplates.heard(device, state, item);
+        nameplateLog.heard(device, state, item);
         if (item.hasJoin()) {
             join(device, state, item.getJoin());
         } else if (item.hasReachableMs()) {
             reach.reachable(device, item.getReachableMs(), item.getPresumed());
         } else if (item.getIncarnation() > state.incarnation()) {
-            ballots.showsMoreThanTheLog(device);
+            voteCounter.showsMoreThanTheLog(device);
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {
             switch (item.getKindCase()) {
                 case SAMPLE ->
                     sample(
                             device,
                             state,
-                            summaries.attach(
+                            readingMerger.attach(
                                     device,
                                     filter.sound(device.getName(), item.getSample()),
                                     item.getSample().getSkipped()));
-                case SPENDING -> tenure.rations().heard(device, item.getSpending());
+                case SPENDING -> context.batteryAdmission().heard(device, item.getSpending());
                 case OVER -> {
                     if (item.getOver() >= state.nextNumber()) {
-                        ballots.showsMoreThanTheLog(device);
+                        voteCounter.showsMoreThanTheLog(device);
                     }
                 }
-                case VOTE -> ballots.vote(device, item.getVote());
+                case VOTE -> voteCounter.vote(device, item.getVote());
                 case OFFER -> {
                     claims.noteTaken(device.getName(), item.getOffer().getNumber());
                     offers.offered(device, item.getOffer());
@@ -212,11 +212,11 @@ public final class Devices implements Cells.Listener {
 
     /** The sample as it would be logged. */
     public Sample inPlan(DeviceSpec device, Sample heard) {
-        return Nameplates.inPlan(tenure.state().device(device.getName()), filter.sound(device.getName(), heard));
+        return NameplateLog.inPlan(context.state().device(device.getName()), filter.sound(device.getName(), heard));
     }
 
     public void tick() {
-        tenure.ticker().briskIf(expiry.isTiming() || !tenure.state().pending().isEmpty());
+        context.ticker().briskIf(expiry.isTiming() || !context.state().pending().isEmpty());
         expiry.tick();
         dropEndedHolds();
         backlogs.tick();
@@ -224,15 +224,15 @@ public final class Devices implements Cells.Listener {
 
     /** Firmware of protocol 3 would begin a hold however late it heard, so it is told to unlock once the holds are over. */
     private void dropEndedHolds() {
-        if (tenure.steadyUs() < nextHoldsLookUs || tenure.isPaused()) {
+        if (context.steadyUs() < nextHoldsLookUs || context.isPaused()) {
             return;
         }
-        nextHoldsLookUs = tenure.steadyUs() + HOLDS_LOOK_EVERY_US;
+        nextHoldsLookUs = context.steadyUs() + HOLDS_LOOK_EVERY_US;
         for (String name :
-                tenure.state().pending().values().stream().flatMap(Set::stream).toList()) {
-            DeviceSpec device = tenure.plan().devices().get(name);
+                context.state().pending().values().stream().flatMap(Set::stream).toList()) {
+            DeviceSpec device = context.plan().devices().get(name);
             Map.Entry<Long, PendingPart> first =
-                    tenure.state().device(name).pending().firstEntry();
+                    context.state().device(name).pending().firstEntry();
             if (device != null
                     && first != null
                     && timedParts.isOverUnheard(device, first.getValue().getTimed())) {
@@ -256,7 +256,7 @@ public final class Devices implements Cells.Listener {
             if (joinOrder.waits(device.getName())) {
                 reach.keptFromJoining(device);
             } else {
-                ballots.wiped(device);
+                voteCounter.wiped(device);
             }
             if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
@@ -264,11 +264,11 @@ public final class Devices implements Cells.Listener {
                     || !mayJoin(device)) {
                 return;
             }
-            tenure.rations().joined(device);
-            ballots.joined(device);
+            context.batteryAdmission().joined(device);
+            voteCounter.joined(device);
             earlySamples.remove(device.getName());
-            for (Entry entry : tenure.state().shelves().entries(device.getName())) {
-                if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
+            for (Entry entry : context.state().shardBags().entries(device.getName())) {
+                if (context.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
                     expiry.removeEvent(device.getName(), entry.id());
                 }
             }
@@ -276,13 +276,13 @@ public final class Devices implements Cells.Listener {
                 noteWhatNoSnapshotCarries(device, state);
                 recallThePause(device, state);
             }
-            timedParts.restarted(device.getName(), tenure.steadyUs(), false, "joined again");
-            tenure.log()
+            timedParts.restarted(device.getName(), context.steadyUs(), false, "joined again");
+            context.log()
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
                                     .setDevice(device.getName())
                                     .setNonce(nonce)));
-            tenure.wakeups().signal(device.getName());
+            context.wakeups().signal(device.getName());
         }
         orders.welcome(device);
     }
@@ -290,16 +290,16 @@ public final class Devices implements Cells.Listener {
     private void recallThePause(DeviceSpec device, DeviceState state) {
         HeardInPause heard = state.beforeResume();
         if (heard != null && heard.getSensorsCount() > 0) {
-            tenure.log().record(Fact.newBuilder().setRecalled(device.getName()));
-            tenure.agenda().matchNow();
+            context.log().record(Fact.newBuilder().setRecalled(device.getName()));
+            context.agenda().matchNow();
         }
     }
 
     private void noteWhatNoSnapshotCarries(DeviceSpec device, DeviceState state) {
-        for (PendingPart part : Snapshots.leftOut(state, tenure.steadyUs())) {
+        for (PendingPart part : JoinSnapshots.leftOut(state, context.steadyUs())) {
             drop(device.getName(), part, "the device lost its memory, and the command cannot be given again");
         }
-        for (String point : Snapshots.outOfRange(tenure.state(), device)) {
+        for (String point : JoinSnapshots.outOfRange(context.state(), device)) {
             raise(
                     "range",
                     device.getName(),
@@ -309,7 +309,7 @@ public final class Devices implements Cells.Listener {
     }
 
     private void raise(String kind, String device, String text) {
-        tenure.log().record(alarm(kind, device, text));
+        context.log().record(alarm(kind, device, text));
     }
 
     private Fact.Builder alarm(String kind, String device, String text) {
@@ -318,7 +318,7 @@ public final class Devices implements Cells.Listener {
                         .setKind(kind)
                         .setSubject(device)
                         .setText(text)
-                        .setSinceUs(tenure.loop().wallUs()));
+                        .setSinceUs(context.loop().wallUs()));
     }
 
     /**
@@ -327,7 +327,7 @@ public final class Devices implements Cells.Listener {
      */
     private void tookSnapshot(DeviceSpec device, DeviceState state) {
         for (PendingPart part : List.copyOf(state.pending().values())) {
-            if (part.getInSnapshot() && Wiring.isWired(device)) {
+            if (part.getInSnapshot() && WiredSpecs.isWired(device)) {
                 orders.commitAgain(device, part);
             } else if (part.getInSnapshot()) {
                 applied(device, part, GatewayItem.getDefaultInstance());
@@ -337,8 +337,8 @@ public final class Devices implements Cells.Listener {
 
     /** A device has only so many incarnations, and a stolen gateway must not use them up. */
     private boolean mayJoin(DeviceSpec device) {
-        return joins.computeIfAbsent(device.getName(), any -> new TokenBucket(1, JOINS_AT_ONCE, tenure.steadyUs()))
-                .spend(1, tenure.steadyUs());
+        return joins.computeIfAbsent(device.getName(), any -> new TokenBucket(1, JOINS_AT_ONCE, context.steadyUs()))
+                .spend(1, context.steadyUs());
     }
 
     private void sample(DeviceSpec device, DeviceState state, Sample sample) {
@@ -346,15 +346,15 @@ public final class Devices implements Cells.Listener {
             if (sample.getNumber() <= state.loggedSample() + MOST_EARLY_SAMPLES) {
                 earlySamples
                         .computeIfAbsent(device.getName(), any -> new HashMap<>())
-                        .put(sample.getNumber(), new Heard(sample, tenure.steadyUs()));
+                        .put(sample.getNumber(), new Heard(sample, context.steadyUs()));
             }
             return;
         }
         Map<Long, Heard> early = earlySamples.get(device.getName());
         for (Sample next = sample; next != null && firstNumberOf(next) == state.loggedSample() + 1; ) {
-            log(device, state, Nameplates.inPlan(state, next));
+            log(device, state, NameplateLog.inPlan(state, next));
             Heard kept = early == null ? null : early.remove(state.loggedSample() + 1);
-            next = kept == null ? null : kept.agedTo(tenure.steadyUs());
+            next = kept == null ? null : kept.agedTo(context.steadyUs());
         }
         if (early != null && sample.hasSkipped()) {
             early.keySet().removeIf(number -> number <= state.loggedSample());
@@ -383,23 +383,26 @@ public final class Devices implements Cells.Listener {
     private void log(DeviceSpec device, DeviceState state, Sample sample) {
         String name = device.getName();
         long takenUs = sample.hasAfterPreviousMs()
-                ? Math.min(tenure.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
-                : tenure.steadyUs() - sample.getAgeMs() * 1000;
+                ? Math.min(context.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
+                : context.steadyUs() - sample.getAgeMs() * 1000;
         // A change that its rules have yet to see must not share this sample's earlier date.
-        tenure.agenda().matchNow();
+        context.agenda().matchNow();
         backlogs.logged(name, takenUs);
         if (sample.hasSkipped()) {
-            summaries.alarm();
+            readingMerger.alarm();
         }
         boolean lostCount = state.hasLostCount(sample);
         // The first boot is that of a join, which has been judged.
         if (sample.getKind() == Sample.Kind.BOOT && sample.getNumber() > 1) {
             timedParts.restarted(
-                    name, takenUs, sample.getHoldsGoOn(), Wiring.isWired(device) ? "lost its gateway" : "lost power");
+                    name,
+                    takenUs,
+                    sample.getHoldsGoOn(),
+                    WiredSpecs.isWired(device) ? "lost its gateway" : "lost power");
         } else if (sample.getKind() == Sample.Kind.READING) {
             timedParts.reported(name, takenUs, sample);
         }
-        tenure.log()
+        context.log()
                 .recordAsOf(
                         takenUs,
                         Fact.newBuilder()
@@ -407,39 +410,40 @@ public final class Devices implements Cells.Listener {
                                         .setDevice(name)
                                         .setSample(sample)
                                         .setTakenSteadyUs(takenUs)));
-        if (DeviceState.tellsOfDroppedEvents(sample, tenure.clusterVersion())) {
+        if (DeviceState.tellsOfDroppedEvents(sample, context.clusterVersion())) {
             raise("overflow", name, "it joined again, and lost events that it had not been able to report");
-        } else if (DeviceState.tellsOfSkippedReadings(device, sample, tenure.clusterVersion())) {
+        } else if (DeviceState.tellsOfSkippedReadings(device, sample, context.clusterVersion())) {
             raise(
                     "overflow",
                     name,
                     "it ran out of room and lost some of what it sensed, so a rule may have missed a match");
         }
         if (state.overflows() > 0) {
-            tenure.log()
+            context.log()
                     .record(alarm("overflow", name, "events were lost for lack of room")
                             .setClearsOverflows(true));
         }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);
         }
-        tenure.trace()
-                .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
-        IndexedBag bag = requireNonNull(tenure.state().shelves().bag(name));
+        context.trace()
+                .sampled(
+                        name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), context.wallUs(takenUs));
+        IndexedBag bag = requireNonNull(context.state().shardBags().bag(name));
         List<Entry> skipped = List.of();
         if (sample.hasSkipped()) {
-            ballots.skipped(name, firstNumberOf(sample), sample.getNumber() - 1);
-            SkippedReadings summary = tenure.state().device(name).skipped();
+            voteCounter.skipped(name, firstNumberOf(sample), sample.getNumber() - 1);
+            SkippedReadings summary = context.state().device(name).skipped();
             skipped = summary == null ? skipped : summary.leastAndGreatest();
         }
-        ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())), skipped);
+        voteCounter.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())), skipped);
         if (sample.getKind() != Sample.Kind.READING) {
-            tenure.wakeups().signal(name);
+            context.wakeups().signal(name);
         }
         // An event that arrives too late is a match for an instant, and so is recorded as missed.
-        tenure.agenda().matchNow();
+        context.agenda().matchNow();
         if (state.hasExpiries()) {
-            expiry.expire(name, lostCount ? Long.MAX_VALUE : tenure.steadyUs());
+            expiry.expire(name, lostCount ? Long.MAX_VALUE : context.steadyUs());
         }
     }
 
@@ -448,24 +452,25 @@ public final class Devices implements Cells.Listener {
             if (part.hasTimed()) {
                 timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
             }
-            if ((part.hasTimed() || Wiring.isWired(device)) && ack.getBegan().getDropped()) {
+            if ((part.hasTimed() || WiredSpecs.isWired(device))
+                    && ack.getBegan().getDropped()) {
                 drop(device.getName(), part, TimedParts.whyDropped(part.getTimed(), ack.getBegan()), true);
             } else {
-                tenure.log()
+                context.log()
                         .recordLazily(Fact.newBuilder()
                                 .setApplied(PartId.newBuilder()
                                         .setDevice(device.getName())
                                         .setNumber(part.getNumber())));
             }
-            for (Holding hold : tenure.state().device(device.getName()).holds()) {
+            for (Holding hold : context.state().device(device.getName()).holds()) {
                 if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
-                    tenure.log().recordLazily(ActuatorHolds.start(hold, tenure.steadyUs()));
+                    context.log().recordLazily(ActuatorHolds.start(hold, context.steadyUs()));
                 }
             }
-            if (tenure.plan().interlocks().names(device.getName())) {
-                tenure.wakeups().signal(device.getName());
+            if (context.plan().interlocks().names(device.getName())) {
+                context.wakeups().signal(device.getName());
             }
-            tenure.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
+            context.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
             if (part.hasTimed()) {
                 timedParts.review(part.getTimed().getTiming().getStage().getTxn());
             }

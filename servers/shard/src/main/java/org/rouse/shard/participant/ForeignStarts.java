@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
@@ -28,7 +28,7 @@ public final class ForeignStarts {
     /** A network that is this often slower will not become quicker. The start is then taken to be early rather than late. */
     private static final int MOST_SLOW_ANSWERS = 5;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final ShardSender peers;
     private final Consumer<Conclusion> conclude;
     private final Map<TxnId, Waiting> waiting = new LinkedHashMap<>();
@@ -45,8 +45,8 @@ public final class ForeignStarts {
         }
     }
 
-    public ForeignStarts(Tenure tenure, ShardSender peers, Consumer<Conclusion> conclude) {
-        this.tenure = tenure;
+    public ForeignStarts(LeaderContext context, ShardSender peers, Consumer<Conclusion> conclude) {
+        this.context = context;
         this.peers = peers;
         this.conclude = conclude;
     }
@@ -54,7 +54,7 @@ public final class ForeignStarts {
     public void hear(Conclusion word) {
         if (word.getTimingsCount() == 0 && !word.getAfterTimed()) {
             conclude.accept(word);
-        } else if (tenure.clusterVersion() >= 4) {
+        } else if (context.clusterVersion() >= 4) {
             screen(word);
         }
         for (Waiting next : waiting.isEmpty() ? List.<Waiting>of() : List.copyOf(waiting.values())) {
@@ -66,7 +66,7 @@ public final class ForeignStarts {
 
     private void screen(Conclusion word) {
         TxnId txn = word.getTxn();
-        Prepared branch = tenure.state().prepared(txn);
+        Prepared branch = context.state().prepared(txn);
         Waiting state = waiting.computeIfAbsent(txn, any -> new Waiting(word));
         state.behindAnother = branch != null && word.getAfterTimed() && hasPredecessors(branch);
         if (state.behindAnother) {
@@ -81,8 +81,8 @@ public final class ForeignStarts {
                             .setInquiry(Conclusion.newBuilder()
                                     .setTxn(txn)
                                     .setToken(word.getToken())
-                                    .setAskedTerm(tenure.term())
-                                    .setAskedSteadyUs(tenure.steadyUs())));
+                                    .setAskedTerm(context.term())
+                                    .setAskedSteadyUs(context.steadyUs())));
             return;
         }
         waiting.remove(txn);
@@ -94,33 +94,33 @@ public final class ForeignStarts {
             Timing here = timing.hasStartSteadyUs() ? onOwnClock(timing, word) : timing;
             own.addTimings(here);
             if (here.hasStartSteadyUs() && lacksStart(here)) {
-                tenure.log().record(Fact.newBuilder().setStageStarted(here));
+                context.log().record(Fact.newBuilder().setStageStarted(here));
             }
         }
         conclude.accept(own.build());
     }
 
     private boolean isDatedBy(Conclusion word, Waiting state) {
-        return word.getAskedTerm() == tenure.term()
-                && (tenure.steadyUs() - word.getAskedSteadyUs() <= CLOSE_ROUND_TRIP_US
+        return word.getAskedTerm() == context.term()
+                && (context.steadyUs() - word.getAskedSteadyUs() <= CLOSE_ROUND_TRIP_US
                         || ++state.slowAnswers >= MOST_SLOW_ANSWERS);
     }
 
     private Timing onOwnClock(Timing timing, Conclusion answer) {
         long sentUs = answer.getAskedSteadyUs()
-                + Math.min(tenure.steadyUs() - answer.getAskedSteadyUs(), CLOSE_ROUND_TRIP_US) / 2;
+                + Math.min(context.steadyUs() - answer.getAskedSteadyUs(), CLOSE_ROUND_TRIP_US) / 2;
         return timing.toBuilder()
                 .setStartSteadyUs(sentUs - (answer.getSentSteadyUs() - timing.getStartSteadyUs()))
                 .build();
     }
 
     private boolean lacksStart(Timing told) {
-        Timing known = StageTimings.find(tenure.state(), told.getStage());
+        Timing known = StageTimings.find(context.state(), told.getStage());
         return known != null && !known.hasStartSteadyUs();
     }
 
     private boolean hasPredecessors(Prepared branch) {
         Set<Long> tokens = new HashSet<>(branch.getAfterList());
-        return tenure.state().prepared().stream().anyMatch(other -> tokens.contains(other.getToken()));
+        return context.state().prepared().stream().anyMatch(other -> tokens.contains(other.getToken()));
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.Holding;
@@ -24,10 +24,10 @@ final class FormerGateways {
     private FormerGateways() {}
 
     /** Call it before a new gateway can join the equipment, since a join forgets the brief holds. */
-    static void noteMove(Tenure tenure, DeviceSpec device) {
-        DeviceState state = tenure.state().device(device.getName());
+    static void noteMove(LeaderContext context, DeviceSpec device) {
+        DeviceState state = context.state().device(device.getName());
         String former = state.leased().getGateway();
-        if (tenure.clusterVersion() < 4
+        if (context.clusterVersion() < 4
                 || former.isEmpty()
                 || former.equals(device.getCell())
                 || state.leased().getFormersList().stream()
@@ -36,7 +36,7 @@ final class FormerGateways {
         }
         FormerGateway.Builder moved = FormerGateway.newBuilder().setGateway(former);
         // A hold that is still pending may be begun until the lease is over.
-        long leaseEndsUs = tenure.steadyUs() + Leases.OUTLASTED_US;
+        long leaseEndsUs = context.steadyUs() + Leases.OUTLASTED_US;
         for (Holding hold : state.holds()) {
             if (ActuatorHolds.isTimed(hold)) {
                 long untilUs = ActuatorHolds.endsUs(hold, leaseEndsUs) + Leases.OUTLASTED_US;
@@ -44,24 +44,24 @@ final class FormerGateways {
                         .setUntilSteadyUs(Math.max(moved.getUntilSteadyUs(), untilUs));
             }
         }
-        record(tenure, device, state.leased().toBuilder().addFormers(moved));
+        record(context, device, state.leased().toBuilder().addFormers(moved));
     }
 
-    static void forget(Tenure tenure, DeviceSpec device, Predicate<String> isHarmless) {
-        Leased leased = tenure.state().device(device.getName()).leased();
+    static void forget(LeaderContext context, DeviceSpec device, Predicate<String> isHarmless) {
+        Leased leased = context.state().device(device.getName()).leased();
         List<FormerGateway> left = leased.getFormersList().stream()
                 .filter(former -> !isHarmless.test(former.getGateway()))
                 .toList();
         if (left.size() < leased.getFormersCount()) {
-            record(tenure, device, leased.toBuilder().clearFormers().addAllFormers(left));
+            record(context, device, leased.toBuilder().clearFormers().addAllFormers(left));
         }
     }
 
     /** Why this point takes no command now, or null. */
-    static @Nullable String objection(Tenure tenure, DeviceSpec device, Value point) {
+    static @Nullable String objection(LeaderContext context, DeviceSpec device, Value point) {
         for (FormerGateway former :
-                tenure.state().device(device.getName()).leased().getFormersList()) {
-            long leftUs = former.getUntilSteadyUs() - tenure.steadyUs();
+                context.state().device(device.getName()).leased().getFormersList()) {
+            long leftUs = former.getUntilSteadyUs() - context.steadyUs();
             if (leftUs > 0
                     && point instanceof Value.Text name
                     && former.getPointsList().contains(name.text())) {
@@ -73,7 +73,7 @@ final class FormerGateways {
         return null;
     }
 
-    private static void record(Tenure tenure, DeviceSpec device, Leased.Builder leased) {
-        tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
+    private static void record(LeaderContext context, DeviceSpec device, Leased.Builder leased) {
+        context.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
     }
 }

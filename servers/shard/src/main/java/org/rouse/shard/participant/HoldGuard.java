@@ -22,7 +22,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Priority;
 import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.OutputHolds.Source;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Holding;
@@ -47,11 +47,11 @@ import org.rouse.tuples.Tuple;
 final class HoldGuard {
     private static final String ALARM_KIND = "hold-ended";
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
 
-    HoldGuard(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    HoldGuard(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
@@ -105,14 +105,14 @@ final class HoldGuard {
     @Nullable
     Progress objection(Branch branch, List<Effect> step) {
         branch.tied |= branch.request.getTied();
-        if (tenure.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(branch.unbound)) {
+        if (context.clusterVersion() < TiedLines.CLUSTER_VERSION && TiedLines.isWaivedIn(branch.unbound)) {
             return branch.stop(
                     Progress.Status.UNREADY,
                     Reason.DEADLINE,
                     "",
-                    "the shard of " + tenure.building() + " has yet to hear that the upgrade is over");
+                    "the shard of " + context.building() + " has yet to hear that the upgrade is over");
         }
-        Progress superseded = NewerSafetyCommands.objection(branch, step, tenure, claims);
+        Progress superseded = NewerSafetyCommands.objection(branch, step, context, claims);
         if (superseded != null) {
             return superseded;
         }
@@ -140,7 +140,7 @@ final class HoldGuard {
                                     && !holds.belowSafety(op).isEmpty())) {
                 return branch.lost(device, "a hold that it has to end turned out to have begun late");
             }
-            if (!branch.request.getFollowUp() && SafetyRoom.of(holds).isOverdrawnSince(before, tenure, device)) {
+            if (!branch.request.getFollowUp() && SafetyRoom.of(holds).isOverdrawnSince(before, context, device)) {
                 return branch.failed(
                         Reason.NOK,
                         device,
@@ -187,7 +187,7 @@ final class HoldGuard {
         for (BagClaim claim : branch.claims.values()) {
             for (Effect effect : claim.movesHolds ? claim.effects : List.<Effect>of()) {
                 if (effect instanceof Effect.Claim release && release.preempts() != null) {
-                    tenure.log()
+                    context.log()
                             .record(Fact.newBuilder()
                                     .setRaised(Alarm.newBuilder()
                                             .setKind(ALARM_KIND)
@@ -195,7 +195,7 @@ final class HoldGuard {
                                             .setText("a safety put has ended "
                                                     + named(Ops.op(release, 0, branch.urgency))
                                                     + "; the device's history has the commit")
-                                            .setSinceUs(tenure.loop().wallUs())));
+                                            .setSinceUs(context.loop().wallUs())));
                 }
             }
         }
@@ -254,7 +254,7 @@ final class HoldGuard {
     /** The devices that the branch writes to and that have a hold or may get one, each with the step's effects on it. */
     private Map<String, List<Effect>> heldDevices(Branch branch, List<Effect> step) {
         Map<String, List<Effect>> held = new LinkedHashMap<>();
-        if (Math.min(tenure.clusterVersion(), branch.request.getClusterVersion()) < TiedLines.CLUSTER_VERSION) {
+        if (Math.min(context.clusterVersion(), branch.request.getClusterVersion()) < TiedLines.CLUSTER_VERSION) {
             return held;
         }
         for (BagClaim claim : branch.claims.values()) {
@@ -265,7 +265,7 @@ final class HoldGuard {
         for (Effect effect : step) {
             Effect write = effect.eventual();
             if (write instanceof Effect.Claim
-                    ? tenure.plan().devices().containsKey(write.bag())
+                    ? context.plan().devices().containsKey(write.bag())
                     : write instanceof Effect.Put put && put.replaces() && mayBeHeld(put.bag())) {
                 held.putIfAbsent(write.bag(), new ArrayList<>());
             }
@@ -285,8 +285,8 @@ final class HoldGuard {
                 return true;
             }
         }
-        return !tenure.state().device(bag).holds().isEmpty()
-                || !tenure.state().staged().on(bag).isEmpty();
+        return !context.state().device(bag).holds().isEmpty()
+                || !context.state().staged().on(bag).isEmpty();
     }
 
     /**
@@ -295,15 +295,16 @@ final class HoldGuard {
      */
     private OutputHolds holdsBefore(Branch branch, String device) {
         OutputHolds holds = new OutputHolds();
-        DeviceState state = tenure.state().device(device);
+        DeviceState state = context.state().device(device);
         for (Holding hold : state.holds()) {
-            if (!ActuatorHolds.isBrief(hold) || state.keeps(hold, tenure.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US)) {
+            if (!ActuatorHolds.isBrief(hold)
+                    || state.keeps(hold, context.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US)) {
                 holds.play(hold.getOp(), Source.EARLIER);
             }
         }
         List<Op> owed = new ArrayList<>();
         boolean follows = branch.request.getFollowUp();
-        for (StagedPart part : tenure.state().staged().on(device)) {
+        for (StagedPart part : context.state().staged().on(device)) {
             if (follows
                     && (branch.urgency != Urgency.SAFETY
                             || (part.getUrgency() == Urgency.SAFETY && part.getOpsCount() > 0))) {

@@ -19,7 +19,7 @@ import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.interlock.InterlockJudge;
 import org.rouse.shard.interlock.OutputOutlook;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.StagedPart;
@@ -37,13 +37,13 @@ final class InterlockGuard {
     /** A gateway answers a probe by itself for a second after it has heard the device, and the radio may have delayed that frame by five. */
     private static final long ANSWER_AGE_US = 6_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
-    private final Reach reach;
+    private final Reachability reach;
     private final BiConsumer<Branch, Progress> stop;
 
-    InterlockGuard(Tenure tenure, BagClaims claims, Reach reach, BiConsumer<Branch, Progress> stop) {
-        this.tenure = tenure;
+    InterlockGuard(LeaderContext context, BagClaims claims, Reachability reach, BiConsumer<Branch, Progress> stop) {
+        this.context = context;
         this.claims = claims;
         this.reach = reach;
         this.stop = stop;
@@ -52,7 +52,7 @@ final class InterlockGuard {
     /** Why the branch cannot go on with these effects beside those that it has, or null. */
     @Nullable
     Progress objection(Branch branch, List<Effect> step) {
-        InterlockIndex index = tenure.plan().interlocks();
+        InterlockIndex index = context.plan().interlocks();
         if (index.all().isEmpty() || branch.request.getCommandsFollow()) {
             return null;
         }
@@ -92,16 +92,16 @@ final class InterlockGuard {
     }
 
     /** Calls a person for each interlock that the branch has passed only by being exempt, however briefly it breaks that. */
-    static void committed(Branch branch, Tenure tenure) {
+    static void committed(Branch branch, LeaderContext context) {
         for (String interlock : branch.passedInterlocks) {
-            tenure.log()
+            context.log()
                     .record(Fact.newBuilder()
                             .setRaised(Alarm.newBuilder()
                                     .setKind(ALARM_KIND)
                                     .setSubject(interlock)
                                     .setText("the exempt rule " + branch.request.getSafetyRule()
                                             + " has given a command that this interlock forbids")
-                                    .setSinceUs(tenure.loop().wallUs())));
+                                    .setSinceUs(context.loop().wallUs())));
         }
     }
 
@@ -123,12 +123,12 @@ final class InterlockGuard {
 
     /** Seeks the devices whose word is missing, and has lesser transactions give way to a {@code safety} one that only they stop. */
     private void hasten(Branch branch, Interlock interlock, List<Op> ops) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         for (Interlock.Term term : interlock.terms()) {
             for (String device : term.devices()) {
                 if (isUnconfirmed(device, term, aliveUs(device))
                         && !isUnconfirmed(device, term, nowUs - ANSWER_AGE_US)) {
-                    reach.probe(requireNonNull(tenure.plan().devices().get(device)), branch.urgency);
+                    reach.probe(requireNonNull(context.plan().devices().get(device)), branch.urgency);
                 }
             }
         }
@@ -137,7 +137,7 @@ final class InterlockGuard {
             interlock.devices().stream()
                     .flatMap(device -> claims.on(device).stream())
                     .filter(claim -> !stays.test(claim.branch))
-                    .forEach(claim -> tenure.agenda()
+                    .forEach(claim -> context.agenda()
                             .soon(() -> stop.accept(
                                     claim.branch,
                                     claim.branch.stop(
@@ -149,7 +149,7 @@ final class InterlockGuard {
     }
 
     private boolean isUnconfirmed(String device, Interlock.Term term, long aliveUs) {
-        return OutputOutlook.of(tenure.state(), device, term.point(), tenure.steadyUs(), aliveUs)
+        return OutputOutlook.of(context.state(), device, term.point(), context.steadyUs(), aliveUs)
                 .lingering()
                 .containsValue(OutputOutlook.Doubt.HOLD_UNCONFIRMED);
     }
@@ -168,7 +168,7 @@ final class InterlockGuard {
         List<Op> owed = new ArrayList<>(0);
         for (StagedPart part : branch.request.getFollowUp()
                 ? List.<StagedPart>of()
-                : tenure.state().staged().on(device)) {
+                : context.state().staged().on(device)) {
             part.getOpsList().forEach(op -> owed.add(PriorityLayers.asPlayed(op, part.getUrgency())));
         }
         List<Op> undecided = new ArrayList<>(0);
@@ -180,12 +180,12 @@ final class InterlockGuard {
         List.of(owed, undecided)
                 .forEach(ops ->
                         ops.removeIf(op -> !OutputHolds.point(op).getText().equals(point)));
-        return OutputOutlook.of(tenure.state(), device, point, tenure.steadyUs(), aliveUs(device))
+        return OutputOutlook.of(context.state(), device, point, context.steadyUs(), aliveUs(device))
                 .with(owed, undecided);
     }
 
     private void addWrites(Branch branch, List<Effect> effects, List<Op> writes) {
-        InterlockIndex index = tenure.plan().interlocks();
+        InterlockIndex index = context.plan().interlocks();
         for (Effect effect : effects) {
             if (effect.eventual().writes() && index.names(effect.bag())) {
                 Op op = Ops.op(effect, 0, branch.urgency);

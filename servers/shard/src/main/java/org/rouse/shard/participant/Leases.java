@@ -3,7 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
@@ -13,7 +13,7 @@ import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Leased;
 import org.rouse.shard.state.DeviceState;
@@ -37,12 +37,12 @@ public final class Leases implements Cells.Listener {
 
     private static final int WORDS_A_REGISTER = 4;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final Cells.Listener next;
 
-    public Leases(Tenure tenure, Cells cells, Cells.Listener next) {
-        this.tenure = tenure;
+    public Leases(LeaderContext context, Cells cells, Cells.Listener next) {
+        this.context = context;
         this.cells = cells;
         this.next = next;
     }
@@ -50,11 +50,11 @@ public final class Leases implements Cells.Listener {
     @Override
     public Member member(DeviceSpec device) {
         Member member = next.member(device);
-        if (!Wiring.isWired(device)) {
+        if (!WiredSpecs.isWired(device)) {
             return member;
         }
-        FormerGateways.noteMove(tenure, device);
-        Leased leased = tenure.state().device(device.getName()).leased();
+        FormerGateways.noteMove(context, device);
+        Leased leased = context.state().device(device.getName()).leased();
         return member.toBuilder()
                 .setLeased(true)
                 .setApplied(leased.getApplied())
@@ -71,25 +71,25 @@ public final class Leases implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
-        if (item.hasApplied() && Wiring.isWired(device)) {
+        if (item.hasApplied() && WiredSpecs.isWired(device)) {
             noteApplied(device, item.getIncarnation(), item.getApplied());
         }
         if (!item.hasLeaseRequest()) {
             next.heard(device, item);
-        } else if (Wiring.isWired(device)) {
+        } else if (WiredSpecs.isWired(device)) {
             requested(device, item.getIncarnation(), item.getLeaseRequest());
         }
     }
 
     /** The floor passes aborted parts too, so it cannot show a gateway that its files have missed a commit. */
     private void noteApplied(DeviceSpec device, int incarnation, long number) {
-        DeviceState state = tenure.state().device(device.getName());
+        DeviceState state = context.state().device(device.getName());
         Leased leased = state.leased();
         if (!leased.getGateway().isEmpty()
                 && incarnation == state.incarnation()
                 && state.pending().containsKey(number)
                 && (leased.getAppliedIn() != incarnation || leased.getApplied() < number)) {
-            tenure.log()
+            context.log()
                     .recordLazily(Fact.newBuilder()
                             .setLeased(leased.toBuilder()
                                     .setDevice(device.getName())
@@ -99,11 +99,11 @@ public final class Leases implements Cells.Listener {
     }
 
     private void requested(DeviceSpec device, int incarnation, LeaseRequest request) {
-        FormerGateways.forget(tenure, device, cells::ownGatewayHasItsRoster);
-        DeviceState state = tenure.state().device(device.getName());
+        FormerGateways.forget(context, device, cells::ownGatewayHasItsRoster);
+        DeviceState state = context.state().device(device.getName());
         Leased.Builder leased = state.leased().toBuilder();
         if (!leased.getGateway().isEmpty() && !leased.getGateway().equals(device.getCell())) {
-            leased.setFromSteadyUs(tenure.steadyUs() + OUTLASTED_US);
+            leased.setFromSteadyUs(context.steadyUs() + OUTLASTED_US);
         }
         leased.setGateway(device.getCell());
         if (incarnation == state.incarnation()) {
@@ -112,13 +112,13 @@ public final class Leases implements Cells.Listener {
                     .setOutputsIn(incarnation);
         }
         if (!leased.build().equals(state.leased())) {
-            tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
-            tenure.trace().changed(device.getName());
+            context.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
+            context.trace().changed(device.getName());
         }
-        if (tenure.steadyUs() >= leased.getFromSteadyUs()) {
+        if (context.steadyUs() >= leased.getFromSteadyUs()) {
             Lease.Builder lease =
                     Lease.newBuilder().setAskedUs(request.getAskedUs()).setLastsMs(LASTS_MS);
-            tenure.log()
+            context.log()
                     .afterBarrier(
                             () -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
         }
@@ -145,10 +145,10 @@ public final class Leases implements Cells.Listener {
         if (SampleFilter.fitsADevice(told.getValue())) {
             output.setValue(told.getValue());
         }
-        if (tenure.clusterVersion() >= 4 && SampleFilter.fitsADevice(told.getSeen())) {
+        if (context.clusterVersion() >= 4 && SampleFilter.fitsADevice(told.getSeen())) {
             output.setSeen(told.getSeen());
         }
-        if (tenure.clusterVersion() >= 4) {
+        if (context.clusterVersion() >= 4) {
             told.getCoveredList().stream()
                     .limit(MOST_COVERED)
                     .filter(SampleFilter::fitsADevice)

@@ -13,8 +13,8 @@ import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
@@ -27,10 +27,10 @@ final class NewerSafetyCommands {
     private NewerSafetyCommands() {}
 
     /** When the transaction began, on this shard's clock. If nobody can tell, every safety command that stands counts as newer. */
-    static long sinceUs(Advance request, Tenure tenure, ShardSender peers) {
+    static long sinceUs(Advance request, LeaderContext context, ShardSender peers) {
         String home = request.getTxn().getHome();
         HeldUp held = request.getHeldUp();
-        if (home.equals(tenure.building())) {
+        if (home.equals(context.building())) {
             return held.getSinceSteadyUs();
         }
         return held.getCrossedOutage()
@@ -39,7 +39,7 @@ final class NewerSafetyCommands {
     }
 
     /** Why the branch cannot go on with these effects beside those that it has, or null. */
-    static @Nullable Progress objection(Branch branch, List<Effect> step, Tenure tenure, BagClaims claims) {
+    static @Nullable Progress objection(Branch branch, List<Effect> step, LeaderContext context, BagClaims claims) {
         if (branch.heldUpSinceUs == Long.MAX_VALUE || branch.urgency == Urgency.SAFETY) {
             return null;
         }
@@ -47,10 +47,10 @@ final class NewerSafetyCommands {
         step.forEach(effect -> ops.add(Ops.op(effect, 0, branch.urgency)));
         for (Op op : ops) {
             if ((op.getVerb() != Verb.PUT && op.getVerb() != Verb.HOLD)
-                    || !tenure.plan().devices().containsKey(op.getBag())) {
+                    || !context.plan().devices().containsKey(op.getBag())) {
                 continue;
             }
-            SafetyCommand command = tenure.state().device(op.getBag()).safetyCommand(OutputHolds.point(op));
+            SafetyCommand command = context.state().device(op.getBag()).safetyCommand(OutputHolds.point(op));
             if (command != null
                     && command.getSteadyUs() >= branch.heldUpSinceUs
                     && !command.getTuple().equals(op.getEntry().getTuple())) {

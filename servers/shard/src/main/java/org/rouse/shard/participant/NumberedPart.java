@@ -9,8 +9,8 @@ import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.battery.Listening;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.battery.AwakeTime;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -146,14 +146,14 @@ final class NumberedPart {
         return answered;
     }
 
-    Listening listening(Branch branch) {
+    AwakeTime awakeTime(Branch branch) {
         if (branch.claims.size() >= WideRounds.FEWEST_DEVICES) {
-            return Listening.IN_A_CROWD;
+            return AwakeTime.IN_A_CROWD;
         }
         if (pins) {
-            return drifted || laterSample > 0 ? Listening.RESTLESS : Listening.PINNED;
+            return drifted || laterSample > 0 ? AwakeTime.RESTLESS : AwakeTime.PINNED;
         }
-        return Listening.USUAL;
+        return AwakeTime.USUAL;
     }
 
     long vouchedUs() {
@@ -161,8 +161,8 @@ final class NumberedPart {
     }
 
     /** The vote's age, by whichever of the steady clock and the wall clock makes it older. */
-    long voteAgeUs(Tenure tenure) {
-        return tenure.steadyUs() - vouchedUs + tenure.suspensions().lostSinceUs(vouchedUs);
+    long voteAgeUs(LeaderContext context) {
+        return context.steadyUs() - vouchedUs + context.suspendDetector().lostSinceUs(vouchedUs);
     }
 
     /** Whether the lock is on exact values. Any new reading then breaks it, and it is as good as a pin. */

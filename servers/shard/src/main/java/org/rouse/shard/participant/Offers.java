@@ -11,7 +11,7 @@ import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -40,10 +40,10 @@ final class Offers {
     /** A device cannot lock further ahead of what it has been told. */
     private static final int FURTHEST_AHEAD = 256;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final DeviceOrders orders;
-    private final Ballots ballots;
+    private final VoteCounter voteCounter;
     private final Map<Key, Unused> unused = new HashMap<>();
 
     /** The unused offers whose firings wait for their turns in a cell. */
@@ -54,11 +54,11 @@ final class Offers {
     /** The offer's age includes its batch's whole way to this leader, so {@code vouchedUs} allows only for a clock that stood still. */
     private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
-    Offers(Tenure tenure, BagClaims claims, DeviceOrders orders, Ballots ballots) {
+    Offers(LeaderContext context, BagClaims claims, DeviceOrders orders, VoteCounter voteCounter) {
         this.orders = orders;
-        this.tenure = tenure;
+        this.context = context;
         this.claims = claims;
-        this.ballots = ballots;
+        this.voteCounter = voteCounter;
     }
 
     void offered(DeviceSpec device, Offer offer) {
@@ -68,17 +68,17 @@ final class Offers {
         if (part != null && (part.wasAsked() || !withReport)) {
             // A lapsed "ready" may have overtaken the one that would be counted, so it needs none before it.
             if (!offer.hasAgeMs() && (part.offered || !withReport)) {
-                ballots.offerLapsed(part);
+                voteCounter.offerLapsed(part);
             } else if (offer.getKind() == Offer.Kind.COVERS && part.ask() == 0 && part.awaitsAnswer()) {
-                ballots.covered(part, offer);
+                voteCounter.covered(part, offer);
             }
-        } else if (key.number > claims.nextNumber(key.device) + FURTHEST_AHEAD || ballots.isAhead(device)) {
+        } else if (key.number > claims.nextNumber(key.device) + FURTHEST_AHEAD || voteCounter.isAhead(device)) {
             // To spend the number would hide what the log has lost.
-            ballots.showsMoreThanTheLog(device);
+            voteCounter.showsMoreThanTheLog(device);
         } else if (withReport && (part != null || key.number >= claims.nextNumber(key.device))) {
             keep(device, key, offer);
         } else {
-            tenure.agenda().atEnd(() -> declineIfUnused(device, key));
+            context.agenda().atEnd(() -> declineIfUnused(device, key));
         }
     }
 
@@ -92,13 +92,13 @@ final class Offers {
             return false;
         }
         Effect effect = claim.effects.get(0);
-        DeviceState state = tenure.state().device(claim.bag);
+        DeviceState state = context.state().device(claim.bag);
         long sample = found.offer.getSample();
         if (DeviceLines.entry(effect).id() != DeviceTupleIds.sampled(found.incarnation, sample)
                 || found.incarnation != state.incarnation()) {
             return false;
         }
-        long ageUs = tenure.steadyUs() - found.heardUs + found.offer.getAgeMs() * 1000;
+        long ageUs = context.steadyUs() - found.heardUs + found.offer.getAgeMs() * 1000;
         return claim.senses ? ageUs <= OLDEST_US && state.loggedSample() == sample : effect instanceof Effect.Take;
     }
 
@@ -112,8 +112,8 @@ final class Offers {
         part.offered = true;
         part.vouched(requireNonNull(unused.get(new Key(claim.bag, part.number))).vouchedUs);
 
-        tenure.trace().called(claim.branch.txn, claim.bag, part.number);
-        tenure.trace().voted(claim.bag, part.number, true);
+        context.trace().called(claim.branch.txn, claim.bag, part.number);
+        context.trace().voted(claim.bag, part.number, true);
         return true;
     }
 
@@ -124,7 +124,7 @@ final class Offers {
     /** The devices' names are about to mean other units, or none. */
     void decline(Set<String> devices) {
         for (Key key : List.copyOf(unused.keySet())) {
-            DeviceSpec device = tenure.plan().devices().get(key.device);
+            DeviceSpec device = context.plan().devices().get(key.device);
             if (device != null && devices.contains(key.device)) {
                 unused.remove(key);
                 declineIfUnused(device, key);
@@ -133,24 +133,24 @@ final class Offers {
     }
 
     private void keep(DeviceSpec device, Key key, Offer offer) {
-        long nowUs = tenure.steadyUs();
+        long nowUs = context.steadyUs();
         Unused earlier = unused.get(key);
         if (earlier == null || earlier.offer.hasAgeMs()) {
             long vouchedUs =
-                    nowUs - offer.getAgeMs() * 1000 - tenure.suspensions().unseenWaitUs();
-            unused.put(key, new Unused(offer, tenure.state().device(key.device).incarnation(), nowUs, vouchedUs));
+                    nowUs - offer.getAgeMs() * 1000 - context.suspendDetector().unseenWaitUs();
+            unused.put(key, new Unused(offer, context.state().device(key.device).incarnation(), nowUs, vouchedUs));
         }
         if (earlier == null) {
-            tenure.agenda().atEnd(() -> keepWhileWanted(device, key, nowUs));
+            context.agenda().atEnd(() -> keepWhileWanted(device, key, nowUs));
         }
     }
 
     /** A firing whose other lines lie in another shard asks for its votes a trip later. */
     private void keepWhileWanted(DeviceSpec device, Key key, long heardUs) {
         NumberedPart part = claims.numbered(key.device, key.number);
-        long keptUs = tenure.steadyUs() - heardUs;
+        long keptUs = context.steadyUs() - heardUs;
         if ((part == null || !part.wasAsked()) && keptUs < OLDEST_US && mayBeWanted(key, keptUs)) {
-            tenure.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, heardUs));
+            context.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, heardUs));
         } else {
             unused.remove(key);
             awaitingTurns.remove(key);
@@ -159,10 +159,11 @@ final class Offers {
     }
 
     private boolean mayBeWanted(Key key, long keptUs) {
-        boolean followed = tenure.plan().exported().contains(key.device);
+        boolean followed = context.plan().exported().contains(key.device);
         return awaitingTurns.contains(key)
                 || (followed
-                        && keptUs < ASKED_FROM_ABROAD_US + 3 * tenure.lateness().worstUs())
+                        && keptUs
+                                < ASKED_FROM_ABROAD_US + 3 * context.leaderLag().worstUs())
                 || claims.allOn(key.device).stream().anyMatch(claim -> !claim.sealed && wouldServe(claim, key.number));
     }
 
@@ -171,8 +172,8 @@ final class Offers {
             return;
         }
         orders.spend(device, key.number);
-        if (tenure.state().device(key.device).pending().containsKey(key.number)) {
-            ballots.tellOutcome(device, key.number);
+        if (context.state().device(key.device).pending().containsKey(key.number)) {
+            voteCounter.tellOutcome(device, key.number);
         } else {
             orders.decline(device, key.number);
         }
@@ -180,7 +181,7 @@ final class Offers {
 
     /** Otherwise the unit repeats its offer, under whatever name it now has. */
     private boolean isStillAt(DeviceSpec device) {
-        DeviceSpec now = tenure.plan().devices().get(device.getName());
+        DeviceSpec now = context.plan().devices().get(device.getName());
         return now != null && CellAddress.of(now).equals(CellAddress.of(device));
     }
 }

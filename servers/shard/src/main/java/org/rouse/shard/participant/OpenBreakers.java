@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Limits;
-import org.rouse.shard.battery.Rations;
+import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.proto.Finding;
 import org.rouse.shard.proto.Progress;
 
@@ -20,13 +20,14 @@ final class OpenBreakers {
     private OpenBreakers() {}
 
     /** Why an open breaker stops the branch, or null if it may go on. What an earlier commit has promised always may. */
-    static @Nullable Progress objection(Rations rations, Branch branch, Collection<DeviceSpec> devices) {
+    static @Nullable Progress objection(
+            BatteryAdmission batteryAdmission, Branch branch, Collection<DeviceSpec> devices) {
         for (DeviceSpec device : devices) {
-            if (branch.request.getFollowUp() || !rations.needsAProbe(device, branch.spender())) {
+            if (branch.request.getFollowUp() || !batteryAdmission.needsAProbe(device, branch.spender())) {
                 continue;
             }
             Finding finding = branch.request.getFinding();
-            long waitUs = rations.openForUs(device, branch.spender(), finding);
+            long waitUs = batteryAdmission.openForUs(device, branch.spender(), finding);
             Progress.Builder stop = branch.progress(Progress.Status.UNREADY)
                     .setReason(Reason.BUDGET)
                     .setBag(device.getName())

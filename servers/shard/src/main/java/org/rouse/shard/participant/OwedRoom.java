@@ -7,7 +7,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
@@ -28,27 +28,27 @@ final class OwedRoom {
     /** The most bytes of an op that has a condition and no value. */
     private static final int TEST_BYTES = 64;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
 
-    OwedRoom(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    OwedRoom(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
     /** Whether these effects promise the device more than it has room for, or fill its slots with room that is owed. */
     boolean isOverdrawn(DeviceSpec device, List<Effect> effects) {
         String bag = device.getName();
-        if (tenure.state().staged().on(bag).isEmpty() && !Lists.any(effects, Effect.Later.class::isInstance)) {
+        if (context.state().staged().on(bag).isEmpty() && !Lists.any(effects, Effect.Later.class::isInstance)) {
             return false;
         }
         List<Effect> own =
                 effects.stream().filter(effect -> effect.bag().equals(bag)).toList();
         List<List<Effect>> parts = new ArrayList<>();
-        tenure.state().staged().on(bag).stream()
+        context.state().staged().on(bag).stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .forEach(part -> parts.add(part.getOpsList().stream()
-                        .map(op -> Ops.effect(op, tenure.plan()))
+                        .map(op -> Ops.effect(op, context.plan()))
                         .toList()));
         boolean promises = own.stream().anyMatch(Effect.Later.class::isInstance);
         boolean fills = !parts.isEmpty() && own.stream().anyMatch(effect -> growth(own, slot(effect)) > 0);
@@ -63,7 +63,7 @@ final class OwedRoom {
     }
 
     private boolean overfillsASlot(String bag, List<Effect> own, List<List<Effect>> parts) {
-        List<Entry> held = tenure.state().shelves().entries(bag);
+        List<Entry> held = context.state().shardBags().entries(bag);
         for (Effect effect : own) {
             Value slot = slot(effect);
             long tuples = held.stream()
@@ -83,7 +83,7 @@ final class OwedRoom {
             return null;
         }
         Tuple tuple = DeviceLines.entry(effect).tuple();
-        return tenure.plan().role(effect.bag(), tuple) == PointSpec.Role.SLOT ? tuple.get(0) : null;
+        return context.plan().role(effect.bag(), tuple) == PointSpec.Role.SLOT ? tuple.get(0) : null;
     }
 
     private int growth(List<Effect> part, @Nullable Value slot) {
@@ -95,11 +95,11 @@ final class OwedRoom {
 
     private int heldBytes(String bag) {
         int bytes = 0;
-        for (Entry entry : tenure.state().shelves().entries(bag)) {
-            boolean isEvent = tenure.plan().role(bag, entry.tuple()) == PointSpec.Role.EVENT;
+        for (Entry entry : context.state().shardBags().entries(bag)) {
+            boolean isEvent = context.plan().role(bag, entry.tuple()) == PointSpec.Role.EVENT;
             bytes += DevicePool.tupleBytes(entry.tuple().get(1)) + (isEvent ? DevicePool.EVENT_TIME_BYTES : 0);
         }
-        for (Holding hold : tenure.state().device(bag).holds()) {
+        for (Holding hold : context.state().device(bag).holds()) {
             bytes += DevicePool.holdBytes(
                     Protos.value(hold.getOp().getEntry().getTuple().getFields(1)));
         }

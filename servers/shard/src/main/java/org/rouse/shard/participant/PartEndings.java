@@ -2,24 +2,29 @@ package org.rouse.shard.participant;
 
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Invariants;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 
 /** What the end of a branch means for each of its devices: an outcome to tell, and a cost to the battery's ration. */
 final class PartEndings {
     /** A part that has gone unanswered for so long has met an outage, and most likely never reached its device. */
     private static final long UNANSWERED_US = 1_000_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final DeviceOrders orders;
-    private final Reach reach;
+    private final Reachability reach;
     private final SharedVotes sharing;
-    private final Culprits culprits;
+    private final FailureProber failureProber;
 
     PartEndings(
-            Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing, Culprits culprits) {
-        this.culprits = culprits;
-        this.tenure = tenure;
+            LeaderContext context,
+            BagClaims claims,
+            DeviceOrders orders,
+            Reachability reach,
+            SharedVotes sharing,
+            FailureProber failureProber) {
+        this.failureProber = failureProber;
+        this.context = context;
         this.claims = claims;
         this.orders = orders;
         this.reach = reach;
@@ -28,7 +33,7 @@ final class PartEndings {
 
     /** Charges the branch's round to its devices' rations. It must come before the branch's parts {@link #end}. */
     void charge(Branch branch, boolean commit) {
-        culprits.ending(branch, commit);
+        failureProber.ending(branch, commit);
         for (BagClaim claim : branch.claims.values()) {
             if (claim.part != null && claim.wasAsked()) {
                 charge(claim, claim.part, commit);
@@ -61,19 +66,19 @@ final class PartEndings {
         }
         Spender spender = claim.branch.spender();
         if (commit) {
-            tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
-        } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
+            context.batteryAdmission().committed(part.device, spender, claim.branch.txn, claim.paid);
+        } else if (claim.paid && (part.hasAnswered() || context.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
             // The release leaves only once the log has caught up.
-            long tookUs = tenure.steadyUs()
+            long tookUs = context.steadyUs()
                     - part.firstAskedUs
-                    + tenure.log().commitUs().orElse(0);
-            tenure.rations()
+                    + context.log().commitUs().orElse(0);
+            context.batteryAdmission()
                     .failed(
                             part.device,
                             spender,
                             claim.branch.txn,
                             tookUs,
-                            part.listening(claim.branch),
+                            part.awakeTime(claim.branch),
                             claim.earlierPartsUc);
         }
     }

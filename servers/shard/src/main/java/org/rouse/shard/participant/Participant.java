@@ -15,10 +15,10 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.Invariants;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Fact;
@@ -48,76 +48,76 @@ import org.rouse.tuples.Entry;
  * that the home has heard, so they end such a branch and never build on it.
  */
 public final class Participant {
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final ShardSender peers;
     private final BagClaims claims;
-    private final Reach reach;
-    private final Promises promises;
+    private final Reachability reach;
+    private final PointReservations promises;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
     private final Searches searches;
     private final AwaitedTuples awaited;
-    private final StilledBags stilled;
+    private final SearchLocks stilled;
     private final Admission admission;
-    private final Canvasser canvasser;
+    private final VoteRequester voteRequester;
     private final WideRounds wideRounds;
-    private final Culprits culprits;
-    private final Ballots ballots;
+    private final FailureProber failureProber;
+    private final VoteCounter voteCounter;
     private final Devices devices;
-    private final Sweeps sweeps;
+    private final BranchExpiry sweeps;
     private final BranchEndings endings;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
 
-    public Participant(Tenure tenure, ShardSender peers, Cells cells) {
-        this.tenure = tenure;
+    public Participant(LeaderContext context, ShardSender peers, Cells cells) {
+        this.context = context;
         this.peers = peers;
-        claims = new BagClaims(tenure);
-        promises = new Promises(tenure);
-        holdGuard = new HoldGuard(tenure, claims);
-        DeviceOrders orders = new DeviceOrders(tenure, cells, claims);
-        reach = new Reach(tenure, cells, orders);
-        interlockGuard = new InterlockGuard(tenure, claims, reach, this::stop);
-        Backlogs backlogs = new Backlogs(tenure);
-        searches = new Searches(tenure, claims);
-        awaited = new AwaitedTuples(tenure, claims);
-        stilled = new StilledBags(tenure);
-        wideRounds = new WideRounds(tenure, cells);
-        culprits = new Culprits(tenure, cells, reach);
+        claims = new BagClaims(context);
+        promises = new PointReservations(context);
+        holdGuard = new HoldGuard(context, claims);
+        DeviceOrders orders = new DeviceOrders(context, cells, claims);
+        reach = new Reachability(context, cells, orders);
+        interlockGuard = new InterlockGuard(context, claims, reach, this::stop);
+        Backlogs backlogs = new Backlogs(context);
+        searches = new Searches(context, claims);
+        awaited = new AwaitedTuples(context, claims);
+        stilled = new SearchLocks(context);
+        wideRounds = new WideRounds(context, cells);
+        failureProber = new FailureProber(context, cells, reach);
         ChainLimits chains = new ChainLimits();
         admission = new Admission(
-                tenure,
+                context,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, stilled, interlockGuard),
+                new Binder(context, claims, reach, backlogs, promises, searches, awaited, stilled, interlockGuard),
                 this::pursueGoal,
                 this::stop);
-        SharedVotes sharing = new SharedVotes(tenure, claims, orders);
+        SharedVotes sharing = new SharedVotes(context, claims, orders);
         News news = new News();
-        ballots = new Ballots(tenure, claims, orders, cells, sharing, news);
-        Offers offers = new Offers(tenure, claims, orders, ballots);
-        canvasser = new Canvasser(tenure, claims, orders, offers, sharing, reach, ballots);
+        voteCounter = new VoteCounter(context, claims, orders, cells, sharing, news);
+        Offers offers = new Offers(context, claims, orders, voteCounter);
+        voteRequester = new VoteRequester(context, claims, orders, offers, sharing, reach, voteCounter);
         devices = new Devices(
-                tenure,
+                context,
                 claims,
                 orders,
                 reach,
                 backlogs,
-                ballots,
+                voteCounter,
                 offers,
-                new Nameplates(tenure, cells),
-                new Summaries(tenure, cells),
+                new NameplateLog(context, cells),
+                new ReadingMerger(context, cells),
                 this::reportSettled);
-        sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
-        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, culprits);
+        sweeps = new BranchExpiry(context, peers, cells, claims, sharing, branches.values(), this::stop);
+        PartEndings parts = new PartEndings(context, claims, orders, reach, sharing, failureProber);
         endings = new BranchEndings(
-                tenure, claims, admission, chains, promises, holdGuard, searches, wideRounds, parts, news);
+                context, claims, admission, chains, promises, holdGuard, searches, wideRounds, parts, news);
     }
 
     public WideRounds wideRounds() {
         return wideRounds;
     }
 
-    public Sweeps sweeps() {
+    public BranchExpiry sweeps() {
         return sweeps;
     }
 
@@ -127,7 +127,7 @@ public final class Participant {
 
     /** Takes up the promises of earlier leaders. Their votes can no longer be renewed, so only a commit already made stands. */
     public void inherit() {
-        for (Prepared prepared : tenure.state().prepared()) {
+        for (Prepared prepared : context.state().prepared()) {
             Branch branch = claims.inherit(prepared);
             for (Branch earlier : prepared.getAfterCount() == 0 ? List.<Branch>of() : branches.values()) {
                 if (prepared.getAfterList().contains(earlier.token)) {
@@ -135,19 +135,19 @@ public final class Participant {
                     earlier.successors.add(branch);
                 }
             }
-            branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
+            branch.heardUs = context.steadyUs() - BranchExpiry.INQUIRE_AFTER_US;
             branches.put(branch.txn, branch);
-            stop(branch, branch.lost("", "the leader of " + tenure.building() + " changed"));
+            stop(branch, branch.lost("", "the leader of " + context.building() + " changed"));
         }
     }
 
     /** Carries out another shard's request, which has its lines as text. */
     public void advance(Advance request) {
         Advance first = request.hasFirst() ? request.getFirst() : request;
-        tenure.agenda()
+        context.agenda()
                 .actFor(
-                        () -> new Culprit.Branch(request.getTxn(), request.getRound()),
-                        () -> advance(first, Advances.lines(first), request.hasFirst() ? request : null));
+                        () -> new ErrorSource.Branch(request.getTxn(), request.getRound()),
+                        () -> advance(first, RequestReader.lines(first), request.hasFirst() ? request : null));
     }
 
     public void advance(Advance request, List<Line> lines) {
@@ -164,42 +164,46 @@ public final class Participant {
                 endings.abort(branch);
             }
             branch = new Branch(
-                    request.getTxn(), request.getRound(), tenure.uniqueId(), request.getRankUs(), request.getUrgency());
+                    request.getTxn(),
+                    request.getRound(),
+                    context.uniqueId(),
+                    request.getRankUs(),
+                    request.getUrgency());
             if (request.getRequest() > 1) {
-                tell(branch.lost("", "the leader of " + tenure.building() + " has let it go"));
+                tell(branch.lost("", "the leader of " + context.building() + " has let it go"));
                 return;
             }
-            if (tenure.halted() != null
-                    || (isForeign(branch.txn) && !tenure.log().hasRoom())) {
+            if (context.halted() != null
+                    || (isForeign(branch.txn) && !context.log().hasRoom())) {
                 tell(branch.stop(
                         Progress.Status.UNREADY,
                         Reason.UNREACHABLE,
                         "",
-                        "the shard of " + tenure.building() + " is halted or too busy"));
+                        "the shard of " + context.building() + " is halted or too busy"));
                 return;
             }
-            branch.beganUs = tenure.steadyUs();
+            branch.beganUs = context.steadyUs();
             branch.timeUs = request.getLeftUs();
             branches.put(branch.txn, branch);
         }
-        branch.heardUs = tenure.steadyUs();
+        branch.heardUs = context.steadyUs();
         if (branch.end != null) {
             tell(branch.end);
         } else if (request.getRequest() > 1 && request.getToken() != branch.token) {
-            stop(branch, branch.lost("", "the leader of " + tenure.building() + " has let it go"));
+            stop(branch, branch.lost("", "the leader of " + context.building() + " has let it go"));
         } else if (request.getRequest() > branch.request.getRequest()) {
             Invariants.check(branch.unbound.isEmpty(), "a branch is asked to go on only once its lines are bound");
             branch.request = request;
             if (request.getHeldUp().hasSinceSteadyUs()) {
-                branch.heldUpSinceUs = NewerSafetyCommands.sinceUs(request, tenure, peers);
+                branch.heldUpSinceUs = NewerSafetyCommands.sinceUs(request, context, peers);
             }
             stilled.asked(branch);
             branch.following = following;
-            branch.requestedUs = tenure.steadyUs();
+            branch.requestedUs = context.steadyUs();
             branch.reachedGoal = false;
             branch.toldPins = false;
             branch.onlyRechecks = lines.isEmpty() && request.hasFailed();
-            branch.unbound = branch.onlyRechecks ? Advances.NOTHING_TO_BIND : lines;
+            branch.unbound = branch.onlyRechecks ? RequestReader.NOTHING_TO_BIND : lines;
             if (!branch.unbound.isEmpty()) {
                 admission.admit(branch);
             } else if (request.getBindingsCount() > 0) {
@@ -237,7 +241,7 @@ public final class Participant {
     /** Seeks those of the bags that are devices which listen only in their windows, so that all are met at once. */
     public void summon(Collection<String> bags, Urgency urgency) {
         for (String bag : bags) {
-            DeviceSpec device = tenure.plan().devices().get(bag);
+            DeviceSpec device = context.plan().devices().get(bag);
             if (device != null) {
                 reach.keepAttentive(device, urgency);
             }
@@ -251,7 +255,7 @@ public final class Participant {
 
     /** Whether this shard's own transactions have lately queued for the bag behind another shard's. */
     public boolean isCrossed(String bag) {
-        return admission.crossings.isCrossed(bag);
+        return admission.contendedBags.isCrossed(bag);
     }
 
     public boolean isBeingAsked(String device) {
@@ -259,7 +263,7 @@ public final class Participant {
     }
 
     public Stream<LockRow> locks() {
-        return branches.values().stream().flatMap(Locks::of);
+        return branches.values().stream().flatMap(LockRows::of);
     }
 
     /** A transaction of this shard has ended. {@code triesAgain} is for a firing that ran out of time. */
@@ -295,7 +299,7 @@ public final class Participant {
     }
 
     public void tick() {
-        tenure.ticker().briskIf(!branches.isEmpty());
+        context.ticker().briskIf(!branches.isEmpty());
         sweeps.tick();
         searches.tick();
         awaited.tick();
@@ -306,7 +310,7 @@ public final class Participant {
 
     private void revalue(Branch branch) {
         String refuses = branch.commands.revalue(
-                branch, Bindings.read(branch.request.getBindingsList()), claims, ballots::takesNewerValues);
+                branch, Bindings.read(branch.request.getBindingsList()), claims, voteCounter::takesNewerValues);
         if (refuses != null) {
             stop(branch, branch.outpaced(refuses));
         } else {
@@ -334,10 +338,10 @@ public final class Participant {
             }
             branch.waitsOnlyForVotes = branch.request.getLast();
             branch.predecessors.forEach(earlier -> branch.waitsOnlyForVotes &= earlier.waitsOnlyForVotes);
-            canvasser.ask(branch, unasked);
+            voteRequester.ask(branch, unasked);
             for (BagClaim claim : unasked) {
                 if (Lists.any(claims.parts(claim.bag), part -> part.drifted)) {
-                    tenure.agenda().soon(() -> ballots.makeWay(claim.bag));
+                    context.agenda().soon(() -> voteCounter.makeWay(claim.bag));
                 }
             }
         }
@@ -345,15 +349,15 @@ public final class Participant {
     }
 
     private void checkGoal(Branch branch) {
-        tenure.agenda().actFor(branch::culprit, () -> reportIfAtGoal(branch));
+        context.agenda().actFor(branch::culprit, () -> reportIfAtGoal(branch));
     }
 
     private void reportIfAtGoal(Branch branch) {
-        ballots.reviewPins(branch);
+        voteCounter.reviewPins(branch);
         if (branch.reachedGoal
                 || branch.end != null
                 || !branch.unbound.isEmpty()
-                || (branch.wantsVotes() && !canvasser.review(branch))) {
+                || (branch.wantsVotes() && !voteRequester.review(branch))) {
             return;
         }
         Progress held = branch.wantsVotes() ? holdGuard.objection(branch, List.of()) : null;
@@ -363,10 +367,10 @@ public final class Participant {
             return;
         }
         if (branch.following != null) {
-            branch.request = Advances.second(branch.following, branch);
+            branch.request = RequestReader.second(branch.following, branch);
             branch.following = null;
-            branch.unbound = Advances.lines(branch.request);
-            tenure.agenda().soon(() -> admission.admit(branch));
+            branch.unbound = RequestReader.lines(branch.request);
+            context.agenda().soon(() -> admission.admit(branch));
             return;
         }
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
@@ -374,32 +378,32 @@ public final class Participant {
                     branch.hasHeardAllDevices(), "a branch is prepared only with the vote of each of its devices");
             branch.prepared = true;
             branch.promised = true;
-            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));
-            branch.awaitLog(tenure.log());
+            context.log().record(Fact.newBuilder().setPrepared(branch.promise(context.clusterVersion())));
+            branch.awaitLog(context.log());
         }
         branch.reachedGoal = true;
         reportDone(branch);
         if (branch.prepared) {
-            List.copyOf(branch.successors).forEach(successor -> tenure.agenda().soon(() -> checkGoal(successor)));
+            List.copyOf(branch.successors).forEach(successor -> context.agenda().soon(() -> checkGoal(successor)));
         }
     }
 
     private void reportDone(Branch branch) {
-        Progress.Builder done = branch.done(tenure)
-                .setFeedCursor(tenure.state().shelves().feed().cursor());
+        Progress.Builder done = branch.done(context)
+                .setFeedCursor(context.state().shardBags().feed().cursor());
         if (branch.request.getProbe()) {
-            culprits.probe(branch, done);
+            failureProber.probe(branch, done);
         }
         if (branch.prepared) {
             done.addAllOps(holdGuard.noted(branch, branch.ops()))
-                    .addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
+                    .addAllWatchedWrites(SpreadCommits.watchedWrites(context.plan(), done.getOpsList()));
         }
         if (branch.prepared && branch.unloggedFacts == 0) {
             tell(done.build());
         } else if (branch.prepared) {
-            tenure.log().afterCommit(() -> tell(done.build()));
+            context.log().afterCommit(() -> tell(done.build()));
             if (branch.request.getWidth() == 0 || !branch.successors.isEmpty()) {
-                tenure.log().hurry();
+                context.log().hurry();
             }
         } else {
             if (branch.request.getGoal() == Advance.Goal.BIND) {
@@ -430,22 +434,22 @@ public final class Participant {
     public void reportSettled(TxnId txn) {
         Branch branch = branches.get(txn);
         if (isForeign(txn) && (branch == null || !branch.prepared)) {
-            Settled settled = Pending.of(tenure, txn);
-            tenure.log()
+            Settled settled = PendingParts.of(context, txn);
+            context.log()
                     .afterBarrier(() ->
                             peers.send(txn.getHome(), PeerMessage.newBuilder().setSettled(settled)));
         }
     }
 
     private boolean isForeign(TxnId txn) {
-        return !txn.getHome().equals(tenure.building());
+        return !txn.getHome().equals(context.building());
     }
 
     private void tell(Progress progress) {
         peers.send(progress.getTxn().getHome(), PeerMessage.newBuilder().setProgress(progress));
     }
 
-    private final class News implements Ballots.Listener, BranchEndings.Listener {
+    private final class News implements VoteCounter.Listener, BranchEndings.Listener {
         @Override
         public void voted(BagClaim claim) {
             admission.voted(claim);
@@ -463,7 +467,7 @@ public final class Participant {
                 stop(branch, branch.stop(Progress.Status.LOST, Reason.NOK, reader.bag, "the device withdrew its vote"));
             } else {
                 branch.reachedGoal &= !branch.wantsVotes();
-                canvasser.move(branch, List.of(reader));
+                voteRequester.move(branch, List.of(reader));
                 checkGoal(branch);
             }
         }
@@ -475,7 +479,7 @@ public final class Participant {
 
         @Override
         public void read(String device, Entry reading) {
-            culprits.read(device, reading);
+            failureProber.read(device, reading);
         }
 
         @Override

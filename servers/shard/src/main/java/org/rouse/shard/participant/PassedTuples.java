@@ -12,7 +12,7 @@ import java.util.Set;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
@@ -26,11 +26,11 @@ import org.rouse.tuples.Value;
 final class PassedTuples {
     private static final int FURTHEST_LOOK_FOR_LIKE_TUPLES = 256;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
 
-    PassedTuples(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    PassedTuples(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
@@ -47,7 +47,7 @@ final class PassedTuples {
         for (Line line : branch.unbound) {
             Effect effect = line instanceof Line.If ? null : each.next();
             if (effect != null && line instanceof Line.Seek seek && !(effect instanceof Effect.Absent)) {
-                if (!claims.on(seek.bag()).isEmpty() && tenure.plan().stores().contains(seek.bag())) {
+                if (!claims.on(seek.bag()).isEmpty() && context.plan().stores().contains(seek.bag())) {
                     addUncovered(passedBy(branch, seek, DeviceLines.entry(effect), chosen), holders);
                 }
                 chosen.addAll(seek.variables());
@@ -118,7 +118,7 @@ final class PassedTuples {
     }
 
     private Iterator<Entry> find(String bag, Pattern pattern, List<Effect> puts) {
-        return Overlay.find(tenure.state().shelves().find(bag, pattern), bag, pattern, puts);
+        return Overlay.find(context.state().shardBags().find(bag, pattern), bag, pattern, puts);
     }
 
     /** Leaves out those that a later one rests on, so that a crowd on one queue forms a chain and not a web. */

@@ -3,7 +3,7 @@ package org.rouse.shard.participant;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.tuples.BatteryRation;
+import org.rouse.tuples.BatteryBudget;
 
 /** The pings that time the path to a device which answers, but whose vote came too late. All rules share them. */
 final class Pings {
@@ -60,6 +60,6 @@ final class Pings {
     private static long gapUs(DeviceSpec device, int slowBefore) {
         return slowBefore == 0
                 ? SECOND_AFTER_US
-                : BatteryRation.pingEveryUs(device.getAllowanceUa()) << Math.min(slowBefore - 1, 2);
+                : BatteryBudget.pingEveryUs(device.getAllowanceUa()) << Math.min(slowBefore - 1, 2);
     }
 }

@@ -14,7 +14,7 @@ import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.FailedRound;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Condition;
@@ -32,11 +32,11 @@ final class Rechecks {
     /** Room for the most choices that a home tries, or for a few of the longest searches. */
     private static final int MOST_TUPLES = 4 * Matcher.MOST_TRIES;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
 
-    Rechecks(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    Rechecks(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
@@ -47,9 +47,9 @@ final class Rechecks {
             return null;
         }
         List<String> named = branch.request.getFailed().getBagsList();
-        Rationed bags = new Rationed(claims.seenBefore(branch), tenure.indexer(), MOST_TUPLES);
+        BoundedBags bags = new BoundedBags(claims.seenBefore(branch), context.indexer(), MOST_TUPLES);
         Map<Integer, List<Line>> parsed = new HashMap<>();
-        boolean same = named.stream().allMatch(bag -> tenure.plan().owns(bag) && !claims.closed.contains(bag))
+        boolean same = named.stream().allMatch(bag -> context.plan().owns(bag) && !claims.closed.contains(bag))
                 && branch.request.getFailed().getRoundsList().stream()
                         .allMatch(round -> goesAsItDid(branch, round, parsed, bags, deadEnds));
         if (bags.cutShort != null) {

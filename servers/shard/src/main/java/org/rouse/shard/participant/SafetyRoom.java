@@ -9,7 +9,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Entry;
 import org.rouse.wire.DevicePool;
 
@@ -49,17 +49,17 @@ record SafetyRoom(int releases, int lesserBytes, int safetyBytes) {
     }
 
     /** Whether the lesser holds have grown since {@code before}, and past a limit. A device that is past one may still lose holds. */
-    boolean isOverdrawnSince(SafetyRoom before, Tenure tenure, String device) {
+    boolean isOverdrawnSince(SafetyRoom before, LeaderContext context, String device) {
         return releases > Math.max(before.releases, Limits.LESSER_HOLDS)
-                || (lesserBytes > before.lesserBytes && lesserBytes + safetyBytes > bytesForHolds(tenure, device));
+                || (lesserBytes > before.lesserBytes && lesserBytes + safetyBytes > bytesForHolds(context, device));
     }
 
     /** Events and slots come and go, so they are not counted. */
-    private static int bytesForHolds(Tenure tenure, String device) {
-        int points = requireNonNull(tenure.plan().devices().get(device)).getPointsCount();
+    private static int bytesForHolds(LeaderContext context, String device) {
+        int points = requireNonNull(context.plan().devices().get(device)).getPointsCount();
         int bytes = (DevicePool.FOR_LOCKS_BYTES - KEPT_BYTES) * DevicePool.boards(points);
-        for (Entry entry : tenure.state().shelves().entries(device)) {
-            PointSpec.Role role = tenure.plan().role(device, entry.tuple());
+        for (Entry entry : context.state().shardBags().entries(device)) {
+            PointSpec.Role role = context.plan().role(device, entry.tuple());
             if (role == PointSpec.Role.SENSOR || role == PointSpec.Role.ACTUATOR) {
                 bytes -= DevicePool.tupleBytes(entry.tuple().get(1));
             }

@@ -15,7 +15,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.IndexedBag;
 
 /**
@@ -37,7 +37,7 @@ final class Searches {
 
     private static final int MOST_ARRIVALS = 4_096;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final Map<TxnId, Seeker> seekers = new HashMap<>();
     private final Deque<TxnId> line = new ArrayDeque<>();
@@ -57,7 +57,7 @@ final class Searches {
 
     /** A transaction whose search is known to be long. */
     private static final class Seeker {
-        final Question question;
+        final BranchQuery question;
         final String bag;
         long seenUs;
         boolean inLine;
@@ -67,22 +67,22 @@ final class Searches {
 
         long ruledOut;
 
-        Seeker(Question question, String bag) {
+        Seeker(BranchQuery question, String bag) {
             this.question = question;
             this.bag = bag;
         }
     }
 
-    Searches(Tenure tenure, BagClaims claims) {
-        this.tenure = tenure;
+    Searches(LeaderContext context, BagClaims claims) {
+        this.context = context;
         this.claims = claims;
     }
 
     Finding solve(Branch branch) {
-        Question question = Question.of(branch, tenure);
+        BranchQuery question = BranchQuery.of(branch, context);
         Seeker seeker = seekers.isEmpty() ? null : seekers.get(branch.txn);
         if (seeker == null || !seeker.question.equals(question)) {
-            Rationed bags = new Rationed(claims.seenBy(branch), tenure.indexer(), SHORT_TUPLES);
+            BoundedBags bags = new BoundedBags(claims.seenBy(branch), context.indexer(), SHORT_TUPLES);
             Finding finding = search(question, bags);
             if (bags.cutShort == null) {
                 return finding;
@@ -92,7 +92,7 @@ final class Searches {
             seeker.inLine = inLine;
             seekers.put(branch.txn, seeker);
         }
-        seeker.seenUs = tenure.steadyUs();
+        seeker.seenUs = context.steadyUs();
         return searchLong(branch, seeker);
     }
 
@@ -131,7 +131,7 @@ final class Searches {
             return;
         }
         seekers.entrySet().stream()
-                .filter(seeker -> tenure.steadyUs() - seeker.getValue().seenUs > FORGOTTEN_AFTER_US)
+                .filter(seeker -> context.steadyUs() - seeker.getValue().seenUs > FORGOTTEN_AFTER_US)
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::forget);
@@ -149,18 +149,18 @@ final class Searches {
             return new PutOff(
                     seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
         }
-        long startedUs = tenure.steadyUs();
-        Rationed bags = new Rationed(claims.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
+        long startedUs = context.steadyUs();
+        BoundedBags bags = new BoundedBags(claims.seenBy(branch), context.indexer(), Integer.MAX_VALUE);
         Finding finding = search(seeker.question, bags);
         seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
         seeker.ruledOut = arrived;
-        long tookUs = Math.max(tenure.steadyUs() - startedUs, bags.tuples * LEAST_NS_A_TUPLE / 1_000);
+        long tookUs = Math.max(context.steadyUs() - startedUs, bags.tuples * LEAST_NS_A_TUPLE / 1_000);
         pause(tookUs * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
         leaveLine(branch.txn, seeker);
         return finding;
     }
 
-    private Finding search(Question question, Rationed bags) {
+    private Finding search(BranchQuery question, BoundedBags bags) {
         DeadEnds deadEnds = new DeadEnds();
         Matcher.Result result = question.solve(bags, deadEnds);
         return bags.unindexed == null
@@ -173,12 +173,12 @@ final class Searches {
         List<Line> seeks = seeker.question.lines().stream()
                 .filter(Line.Seek.class::isInstance)
                 .toList();
-        IndexedBag bag = tenure.state().shelves().bag(seeker.bag);
+        IndexedBag bag = context.state().shardBags().bag(seeker.bag);
         if (bag == null
                 || seeks.size() > 1
                 || seeker.question.skip() > 0
                 || !((Line.Seek) seeks.get(0)).verb().binds()
-                || !tenure.plan().stores().contains(seeker.bag)
+                || !context.plan().stores().contains(seeker.bag)
                 || branch.claims.containsKey(seeker.bag)
                 || arrived - seeker.ruledOut > arrivals.size()) {
             return null;
@@ -194,7 +194,7 @@ final class Searches {
         return news;
     }
 
-    private static boolean couldMeet(Question question, List<Effect.Put> news) {
+    private static boolean couldMeet(BranchQuery question, List<Effect.Put> news) {
         Bags onlyNews = (bag, pattern) -> news.stream()
                 .map(Effect.Put::entry)
                 .filter(entry -> pattern.fits(entry.tuple()))
@@ -230,7 +230,7 @@ final class Searches {
     private void pause(long forUs) {
         if (!pausing) {
             pausing = true;
-            tenure.agenda().after(forUs, () -> {
+            context.agenda().after(forUs, () -> {
                 pausing = false;
                 callNext();
             });
@@ -239,9 +239,9 @@ final class Searches {
 
     private void callNext() {
         if (!pausing && !line.isEmpty()) {
-            tenure.agenda().soon(() -> {
+            context.agenda().soon(() -> {
                 if (!line.isEmpty()) {
-                    tenure.wakeups().signal(Protos.text(line.element()));
+                    context.wakeups().signal(Protos.text(line.element()));
                 }
             });
         }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.state.Fittings;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Tuple;
@@ -32,8 +32,8 @@ final class SentCommands {
     private final List<Line.Put> lines = new ArrayList<>(0);
     private Map<String, Value> bindings = Map.of();
 
-    static boolean takesNewerValues(DeviceSpec device, Tenure tenure) {
-        return Fittings.hasRevision(tenure.state(), device, Nameplate.TAKES_NEWER_VALUES);
+    static boolean takesNewerValues(DeviceSpec device, LeaderContext context) {
+        return ConfigurationCheck.hasRevision(context.state(), device, Nameplate.TAKES_NEWER_VALUES);
     }
 
     /** Notes which of a step's lines send a sensor's value on, and the values that they were bound with. */

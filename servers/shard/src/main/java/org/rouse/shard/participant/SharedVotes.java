@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.tuples.Entry;
 
 /**
@@ -41,7 +41,7 @@ final class SharedVotes {
     /** The releases of many sensors would fill the wake channel while an actuator waits to be told its commit. */
     private static final long COMMITS_GO_FIRST_US = 150_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final BagClaims claims;
     private final DeviceOrders orders;
     private final Map<String, Demand> demands = new HashMap<>();
@@ -53,8 +53,8 @@ final class SharedVotes {
         int reads;
     }
 
-    SharedVotes(Tenure tenure, BagClaims claims, DeviceOrders orders) {
-        this.tenure = tenure;
+    SharedVotes(LeaderContext context, BagClaims claims, DeviceOrders orders) {
+        this.context = context;
         this.claims = claims;
         this.orders = orders;
     }
@@ -62,11 +62,11 @@ final class SharedVotes {
     /** Counts a read, and says whether the sensor is busy. */
     boolean read(DeviceSpec sensor) {
         Demand demand = demands.computeIfAbsent(sensor.getName(), any -> new Demand());
-        long sample = tenure.state().device(sensor.getName()).loggedSample();
-        boolean follows = demand.sample == sample && tenure.steadyUs() - demand.lastUs <= BUSY_GAP_US;
+        long sample = context.state().device(sensor.getName()).loggedSample();
+        boolean follows = demand.sample == sample && context.steadyUs() - demand.lastUs <= BUSY_GAP_US;
         demand.reads = follows ? Math.min(demand.reads + 1, READS_THAT_MAKE_IT_BUSY) : 1;
         demand.sample = sample;
-        demand.lastUs = tenure.steadyUs();
+        demand.lastUs = context.steadyUs();
         return demand.reads == READS_THAT_MAKE_IT_BUSY && sensor.getOnDemand();
     }
 
@@ -76,7 +76,7 @@ final class SharedVotes {
         List<NumberedPart> parts = claims.parts(reader.bag);
         for (int index = parts.size() - 1; index >= 0; index--) {
             NumberedPart part = parts.get(index);
-            long ageUs = tenure.steadyUs() - part.firstAskedUs;
+            long ageUs = context.steadyUs() - part.firstAskedUs;
             if (part.open
                     && (ageUs <= TOGETHER_US || ageUs + reader.branch.request.getLeftUs() <= LONGEST_LOCK_US)
                     && !(part.offered && part.vouchedUs() < offeredSinceUs)
@@ -109,14 +109,14 @@ final class SharedVotes {
         claim.part = null;
         long forUs = part.open ? keptForUs(claim, part, mayRetry) : 0;
         if (!part.served.isEmpty() || forUs > 0) {
-            tenure.trace().released(claim.bag, part.number);
+            context.trace().released(claim.bag, part.number);
         }
-        part.endsUs = tenure.steadyUs() + forUs;
+        part.endsUs = context.steadyUs() + forUs;
         if (forUs == 0) {
             endIfUnused(part);
         } else if (part.served.isEmpty()) {
-            tenure.agenda().after(forUs, () -> {
-                if (part.open && tenure.steadyUs() >= part.endsUs) {
+            context.agenda().after(forUs, () -> {
+                if (part.open && context.steadyUs() >= part.endsUs) {
                     endIfUnused(part);
                 }
             });
@@ -132,9 +132,9 @@ final class SharedVotes {
     }
 
     void followPlan() {
-        demands.keySet().retainAll(tenure.plan().devices().keySet());
+        demands.keySet().retainAll(context.plan().devices().keySet());
         claims.allParts().stream()
-                .filter(part -> !part.device.equals(tenure.plan().devices().get(part.device.getName())))
+                .filter(part -> !part.device.equals(context.plan().devices().get(part.device.getName())))
                 .forEach(this::close);
     }
 
@@ -147,7 +147,7 @@ final class SharedVotes {
 
     private Effect pinned(Effect effect) {
         if (effect instanceof Effect.Read read) {
-            Iterator<Entry> shown = tenure.state().shelves().find(read.bag(), read.pattern());
+            Iterator<Entry> shown = context.state().shardBags().find(read.bag(), read.pattern());
             return shown.hasNext() ? NumberedPart.pin(read.bag(), shown.next()) : read;
         }
         return effect;
@@ -159,7 +159,7 @@ final class SharedVotes {
             claims.remove(part);
             if (part.wasAsked()) {
                 orders.release(part.device, part.number);
-            } else if (part.taken && tenure.plan().devices().containsKey(part.device.getName())) {
+            } else if (part.taken && context.plan().devices().containsKey(part.device.getName())) {
                 // Or the next round would reserve the number again, and the device might never find it free.
                 orders.spend(part.device, part.number);
                 orders.release(part.device, part.number);

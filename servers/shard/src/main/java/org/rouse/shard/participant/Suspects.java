@@ -11,7 +11,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -26,12 +26,12 @@ final class Suspects {
 
     private static final long RIVAL_CALM_US = 500_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
-    private final Reach reach;
+    private final Reachability reach;
 
-    Suspects(Tenure tenure, Cells cells, Reach reach) {
-        this.tenure = tenure;
+    Suspects(LeaderContext context, Cells cells, Reachability reach) {
+        this.context = context;
         this.cells = cells;
         this.reach = reach;
     }
@@ -41,8 +41,8 @@ final class Suspects {
         List<Suspect> all = new ArrayList<>();
         all.add(new Load("the log is slow", () -> logUs() >= SLOW_LOG_US, any -> false));
         all.add(new Load(
-                "the shard of " + tenure.building() + " is short of processor time",
-                () -> cells.intake().isLimited() || tenure.lateness().worstUs() - 2 * logUs() >= LATE_US,
+                "the shard of " + context.building() + " is short of processor time",
+                () -> cells.intake().isLimited() || context.leaderLag().worstUs() - 2 * logUs() >= LATE_US,
                 Suspects::canWaitForRoom));
         branch.claims.values().stream()
                 .map(claim -> claim.device)
@@ -68,7 +68,7 @@ final class Suspects {
     }
 
     private long logUs() {
-        return tenure.log().commitUs().orElse(0);
+        return context.log().commitUs().orElse(0);
     }
 
     private static boolean canWaitForRoom(Branch branch) {
@@ -121,12 +121,12 @@ final class Suspects {
             super(Reason.BUDGET, "", why);
             this.isHigh = isHigh;
             this.stops = stops;
-            signUs = isHigh.getAsBoolean() ? tenure.steadyUs() : signUs;
+            signUs = isHigh.getAsBoolean() ? context.steadyUs() : signUs;
         }
 
         @Override
         long probe(Branch branch) {
-            signUs = isHigh.getAsBoolean() ? tenure.steadyUs() : signUs;
+            signUs = isHigh.getAsBoolean() ? context.steadyUs() : signUs;
             return signUs;
         }
 
@@ -147,7 +147,7 @@ final class Suspects {
 
         @Override
         long probe(Branch branch) {
-            signUs = cells.isServed(cell) ? Math.max(signUs, cells.stalledUs(cell)) : tenure.steadyUs();
+            signUs = cells.isServed(cell) ? Math.max(signUs, cells.stalledUs(cell)) : context.steadyUs();
             return signUs;
         }
     }
@@ -155,7 +155,7 @@ final class Suspects {
     /** A device whose vote did not come. */
     private final class Device extends Suspect {
         private final DeviceSpec device;
-        private final long failedUs = tenure.steadyUs();
+        private final long failedUs = context.steadyUs();
         private boolean doubted;
 
         /** Suspects the part's device. In a round that is too wide for its cell, a vote is late because of the others. */
@@ -168,15 +168,15 @@ final class Suspects {
         @Override
         long probe(Branch branch) {
             // An edit may have given the name to another unit, or to none.
-            DeviceSpec present = tenure.plan().devices().get(bag);
+            DeviceSpec present = context.plan().devices().get(bag);
             if (present != null && reach.seekIfAbsent(present, branch.urgency)) {
-                signUs = tenure.steadyUs();
+                signUs = context.steadyUs();
                 doubted = false;
             } else if (present != null && doubted) {
                 // On a busy channel a ping would time the queue, and not the path.
                 doubted = !cells.isCrowded(present.getCell())
                         && !reach.answersPromptly(present, branch.urgency, failedUs);
-                signUs = doubted ? tenure.steadyUs() : Math.max(signUs, failedUs);
+                signUs = doubted ? context.steadyUs() : Math.max(signUs, failedUs);
             }
             return signUs;
         }
@@ -189,7 +189,7 @@ final class Suspects {
         Rival(String bag, int level) {
             super(Reason.BUDGET, bag, "it keeps having to give way here");
             this.level = level;
-            signUs = tenure.steadyUs();
+            signUs = context.steadyUs();
         }
 
         /** A round may fit between rivals that come no more often. */
@@ -201,7 +201,7 @@ final class Suspects {
         @Override
         void used(Branch other) {
             if (bag.equals(other.gaveWayIn) || DeviceLines.level(other.urgency) > level) {
-                signUs = tenure.steadyUs();
+                signUs = context.steadyUs();
             }
         }
     }
@@ -218,7 +218,7 @@ final class Suspects {
             super(Reason.NOK, claim.bag, "its reading changes faster than devices vote");
             wanted = List.copyOf(claim.effects);
             pins = claim.pins();
-            signUs = tenure.steadyUs();
+            signUs = context.steadyUs();
         }
 
         /** A sensor that saves on its reports is silent for seconds, however restless it is. */
@@ -229,15 +229,15 @@ final class Suspects {
 
         @Override
         void read(Entry reading) {
-            boolean fits = !Ballots.isBrokenBy(wanted, reading, true);
+            boolean fits = !VoteCounter.isBrokenBy(wanted, reading, true);
             boolean concerns = !fits
                     || wanted.stream()
                             .anyMatch(
                                     effect -> effect instanceof Effect.Read read && BagClaim.isOfPoint(read, reading));
             if (concerns && !reading.tuple().equals(last)) {
                 if (pins || !fits || !lastFits) {
-                    comesInBatches |= last != null && signUs == tenure.steadyUs();
-                    signUs = tenure.steadyUs();
+                    comesInBatches |= last != null && signUs == context.steadyUs();
+                    signUs = context.steadyUs();
                 }
                 last = reading.tuple();
                 lastFits = fits;
@@ -251,12 +251,12 @@ final class Suspects {
 
         Leftovers(BagClaim claim) {
             super(Reason.NOK, claim.bag, "the device still has events from before a power cut");
-            endUs = tenure.steadyUs() + unwantedEventsLastUs(claim);
+            endUs = context.steadyUs() + unwantedEventsLastUs(claim);
         }
 
         @Override
         long probe(Branch branch) {
-            return Math.min(endUs, tenure.steadyUs());
+            return Math.min(endUs, context.steadyUs());
         }
     }
 }

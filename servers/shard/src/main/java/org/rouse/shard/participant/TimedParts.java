@@ -3,7 +3,7 @@ package org.rouse.shard.participant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Apart;
 import org.rouse.messages.proto.Began;
@@ -12,7 +12,7 @@ import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Start;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Late;
@@ -21,8 +21,8 @@ import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.TimedPart;
 import org.rouse.shard.proto.Timing;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
-import org.rouse.shard.state.Fittings;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.wire.GatewayLink;
 
@@ -45,10 +45,10 @@ public final class TimedParts {
 
     private record Span(long leastMs, long mostMs) {}
 
-    private final Tenure tenure;
+    private final LeaderContext context;
 
-    public TimedParts(Tenure tenure) {
-        this.tenure = tenure;
+    public TimedParts(LeaderContext context) {
+        this.context = context;
     }
 
     public static String sentence(Apart apart) {
@@ -76,9 +76,9 @@ public final class TimedParts {
     /** Whether the part has nothing left to do, and its firmware would carry it out all the same. */
     boolean isOverUnheard(DeviceSpec device, TimedPart part) {
         return part.getOnlyHolds()
-                && tenure.steadyUs() >= start(part).getAtUs() + part.getLongestMs() * 1000
-                && !Wiring.isWired(device)
-                && Fittings.radioVersion(tenure.state(), device) != GatewayLink.VERSION;
+                && context.steadyUs() >= start(part).getAtUs() + part.getLongestMs() * 1000
+                && !WiredSpecs.isWired(device)
+                && ConfigurationCheck.radioVersion(context.state(), device) != GatewayLink.VERSION;
     }
 
     /** Judges a timed part's acknowledgement. It must come before the log has that, and in the same entry. */
@@ -86,7 +86,8 @@ public final class TimedParts {
         TimedPart timed = part.getTimed();
         Timing timing = timed.getTiming();
         String name = part.getCommittedAs().isEmpty() ? device.getName() : part.getCommittedAs();
-        boolean exact = began != null && !began.getInexact() && !(Wiring.isWired(device) && timing.getCrossedOutage());
+        boolean exact =
+                began != null && !began.getInexact() && !(WiredSpecs.isWired(device) && timing.getCrossedOutage());
         boolean sharesStart = timing.getShared() && timed.getShortestMs() > 0;
         Began told = began == null || (sharesStart && !exact) ? Began.getDefaultInstance() : began;
         Span holds = span(timing, told.getHoldsMs(), exact);
@@ -109,7 +110,7 @@ public final class TimedParts {
             compare(timing, name, commands, new Span(0, 0));
         } else if (!timing.getShared()) {
             // On the radio all of one part takes effect at once.
-            boolean withTheHold = timed.getShortestMs() > 0 && !Wiring.isWired(device);
+            boolean withTheHold = timed.getShortestMs() > 0 && !WiredSpecs.isWired(device);
             if (timed.getShortestMs() > 0 && holds.mostMs > unremarkableMs(timing)) {
                 note(timing, name, true, holds);
             }
@@ -124,7 +125,7 @@ public final class TimedParts {
      * is pending may not have begun, so its device {@linkplain #reported says} which had.
      */
     void restarted(String device, long atUs, boolean briefOnesGoOn, String how) {
-        DeviceState state = tenure.state().device(device);
+        DeviceState state = context.state().device(device);
         for (Holding hold : state.holds()) {
             // Older firmware does not report the end of a brief hold, but any later sample shows that it had power
             // then.
@@ -138,7 +139,7 @@ public final class TimedParts {
 
     /** Looks for a hold that was in force when the power failed, in a reading that the log is about to get. */
     void reported(String device, long atUs, Sample reading) {
-        for (Holding hold : tenure.state().device(device).holds()) {
+        for (Holding hold : context.state().device(device).holds()) {
             if (reading.getValue().equals(Protos.data(HoldTerms.interruptionOf(ActuatorHolds.id(hold))))) {
                 interrupted(device, hold, atUs, false, "lost power");
             }
@@ -167,8 +168,8 @@ public final class TimedParts {
 
     /** Compares the late commands of a commit whose home this is with their lone holds, once those are acknowledged too. */
     public void review(TxnId txn) {
-        Settled known = tenure.state().unapplied().of(txn);
-        for (Late command : txn.getHome().equals(tenure.building()) ? known.getLateList() : List.<Late>of()) {
+        Settled known = context.state().unapplied().of(txn);
+        for (Late command : txn.getHome().equals(context.building()) ? known.getLateList() : List.<Late>of()) {
             Timing timing = command.getTiming();
             if (!command.getOfHold()
                     && !known.getDroppedList().contains(timing.getHolder())
@@ -192,7 +193,7 @@ public final class TimedParts {
         if (exact || timing.getCrossedOutage()) {
             return new Span(leastMs, exact ? leastMs : UNKNOWN_MS);
         }
-        long sinceMs = Math.max(leastMs, (tenure.steadyUs() - timing.getStartSteadyUs()) / 1000);
+        long sinceMs = Math.max(leastMs, (context.steadyUs() - timing.getStartSteadyUs()) / 1000);
         return new Span(leastMs, sinceMs <= PROMPT_MS ? leastMs : sinceMs);
     }
 
@@ -208,10 +209,10 @@ public final class TimedParts {
     private boolean isHoldAcknowledged(Timing timing) {
         TxnId txn = timing.getStage().getTxn();
         String building = Names.building(timing.getHolder());
-        if (building.equals(tenure.building())) {
-            return !owes(Pending.of(tenure, txn), timing);
+        if (building.equals(context.building())) {
+            return !owes(PendingParts.of(context, txn), timing);
         }
-        return tenure.state().deliveries().getOrDefault(txn, List.of()).stream()
+        return context.state().deliveries().getOrDefault(txn, List.of()).stream()
                 .filter(delivery -> delivery.getBuilding().equals(building))
                 .allMatch(delivery -> delivery.hasLast() && !owes(delivery.getLast(), timing));
     }
@@ -239,11 +240,11 @@ public final class TimedParts {
                 .setOfHold(ofHold)
                 .setLeastMs(span.leastMs)
                 .setMostMs(span.mostMs);
-        tenure.log().record(Fact.newBuilder().setTimed(news(timing).addLate(late)));
+        context.log().record(Fact.newBuilder().setTimed(news(timing).addLate(late)));
     }
 
     private void report(Timing timing, String device, String text) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setTimed(news(timing)
                                 .addApart(Apart.newBuilder().setDevice(device).setText(text))));
@@ -251,13 +252,13 @@ public final class TimedParts {
     }
 
     private void raise(String device, String text) {
-        tenure.log()
+        context.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()
                                 .setKind(APART)
                                 .setSubject(device)
                                 .setText(text)
-                                .setSinceUs(tenure.loop().wallUs())));
+                                .setSinceUs(context.loop().wallUs())));
     }
 
     private static Settled.Builder news(Timing timing) {

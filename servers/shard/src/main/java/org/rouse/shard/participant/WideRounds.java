@@ -10,7 +10,7 @@ import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 
 /**
@@ -26,7 +26,7 @@ public final class WideRounds {
     /** Another shard's word that the deadline has passed may come a little early by this shard's clock. */
     private static final long OUT_OF_TIME_US = 100_000;
 
-    private final Tenure tenure;
+    private final LeaderContext context;
     private final Cells cells;
     private final Map<String, Failure> failures = new HashMap<>();
     private final Map<String, Refusal> refusals = new HashMap<>();
@@ -38,8 +38,8 @@ public final class WideRounds {
 
     private record Failure(Doubt doubt, long atUs) {}
 
-    WideRounds(Tenure tenure, Cells cells) {
-        this.tenure = tenure;
+    WideRounds(LeaderContext context, Cells cells) {
+        this.context = context;
         this.cells = cells;
     }
 
@@ -63,7 +63,7 @@ public final class WideRounds {
             String why = whyNot(branch, cell.getKey(), cell.getValue());
             if (why != null) {
                 if (blamesCell(cell.getValue())) {
-                    refusals.put(cell.getKey(), new Refusal(why, tenure.steadyUs()));
+                    refusals.put(cell.getKey(), new Refusal(why, context.steadyUs()));
                 }
                 return branch.failed(Reason.DEADLINE, requireNonNull(firstDevices.get(cell.getKey())), why);
             }
@@ -74,10 +74,10 @@ public final class WideRounds {
     void aborted(Branch branch) {
         Doubt doubt = branch.doubt;
         long deadlineUs = branch.requestedUs + branch.request.getLeftUs();
-        if (doubt != null && !branch.reachedGoal && tenure.steadyUs() >= deadlineUs - OUT_OF_TIME_US) {
-            failures.put(doubt.cell, new Failure(doubt, tenure.steadyUs()));
+        if (doubt != null && !branch.reachedGoal && context.steadyUs() >= deadlineUs - OUT_OF_TIME_US) {
+            failures.put(doubt.cell, new Failure(doubt, context.steadyUs()));
             if (doubt.blamesCell) {
-                refusals.put(doubt.cell, new Refusal(doubt.why, tenure.steadyUs()));
+                refusals.put(doubt.cell, new Refusal(doubt.why, context.steadyUs()));
             }
         }
     }
@@ -103,7 +103,7 @@ public final class WideRounds {
         branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs, blamesCell(time));
         Failure last = failures.get(cell);
         boolean failedBefore = last != null
-                && tenure.steadyUs() - last.atUs < FAILURE_REMEMBERED_US
+                && context.steadyUs() - last.atUs < FAILURE_REMEMBERED_US
                 && time.likelyUs() >= last.doubt.likelyUs
                 && leftUs <= last.doubt.leftUs + OUT_OF_TIME_US;
         return failedBefore ? unlikely : null;

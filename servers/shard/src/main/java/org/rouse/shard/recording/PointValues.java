@@ -27,7 +27,7 @@ public final class PointValues {
     public static TrendPage now(ShardState state, long steadyUs) {
         TrendPage.Builder page = TrendPage.newBuilder();
         for (DeviceSpec device : state.plan().source().getDevicesList()) {
-            Sight sight = sight(state, device);
+            DeviceVisibility sight = sight(state, device);
             for (PointSpec point : device.getPointsList()) {
                 TrendSample.Role role = TrendSample.Role.of(point);
                 if (role == null || role == TrendSample.Role.EVENT || !sight.shows(role)) {
@@ -57,12 +57,14 @@ public final class PointValues {
         return sight(state, device).shows(role == null ? TrendSample.Role.SENSOR : role);
     }
 
-    private static Sight sight(ShardState state, DeviceSpec device) {
-        return state.notes().outage(device.getCell()) != null ? Sight.NOTHING : Sight.of(state, device.getName());
+    private static DeviceVisibility sight(ShardState state, DeviceSpec device) {
+        return state.notes().outage(device.getCell()) != null
+                ? DeviceVisibility.NOTHING
+                : DeviceVisibility.of(state, device.getName());
     }
 
     static @Nullable ValueData inBag(ShardState state, String device, String point) {
-        Value value = state.shelves().pointValue(device, point);
+        Value value = state.shardBags().pointValue(device, point);
         return value == null ? null : Protos.data(value);
     }
 

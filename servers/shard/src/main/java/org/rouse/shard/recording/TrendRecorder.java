@@ -30,7 +30,7 @@ import org.rouse.shard.recording.TrendSample.Role;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Hashes;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.shard.state.Notes;
+import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
 
@@ -136,14 +136,14 @@ final class TrendRecorder {
                 if (fact.getTookOver().getAfterOutage()) {
                     for (String device : state.plan().devices().keySet()) {
                         unseen(device, previousTick + 1, nowTick);
-                        see(device, Sight.of(state, device), nowTick);
+                        see(device, DeviceVisibility.of(state, device), nowTick);
                     }
                 }
             }
             default -> {}
         }
         if (fact.getMending().getOrder().hasPause()) {
-            state.plan().devices().keySet().forEach(device -> see(device, Sight.NOTHING, nowTick + 1));
+            state.plan().devices().keySet().forEach(device -> see(device, DeviceVisibility.NOTHING, nowTick + 1));
         }
     }
 
@@ -181,7 +181,7 @@ final class TrendRecorder {
         });
         for (String device : state.plan().devices().keySet()) {
             outputs(device, state);
-            see(device, Sight.of(state, device), nowTick);
+            see(device, DeviceVisibility.of(state, device), nowTick);
         }
     }
 
@@ -201,8 +201,13 @@ final class TrendRecorder {
                 long lastTick = Math.max(tick(heardUs), Math.min(commandedTick, tick - 2));
                 unseen(name, Math.max(lastTick, earlierTick) + 1, tick);
             }
-            see(name, Sight.READINGS, tick);
-            see(name, Sight.of(state, name) == Sight.ALL ? Sight.ALL : Sight.READINGS, nowTick);
+            see(name, DeviceVisibility.READINGS, tick);
+            see(
+                    name,
+                    DeviceVisibility.of(state, name) == DeviceVisibility.ALL
+                            ? DeviceVisibility.ALL
+                            : DeviceVisibility.READINGS,
+                    nowTick);
             outputs(name, state);
         }
         int index = sample.getPoint();
@@ -245,7 +250,7 @@ final class TrendRecorder {
         if ((health == Fitness.SILENT || health == Fitness.UNREACHABLE) && heardUs(state, device) != 0) {
             unseen(device, Math.max(tick(heardUs(state, device)), commandedTick(state, device)) + 1, nowTick);
         }
-        see(device, Sight.of(state, device), nowTick);
+        see(device, DeviceVisibility.of(state, device), nowTick);
     }
 
     /** After a new site or a restore, which may add, remove, rename or reset any point. */
@@ -267,7 +272,7 @@ final class TrendRecorder {
         for (String name : state.plan().devices().keySet()) {
             Watched earlier = former.get(name);
             if (earlier == null) {
-                see(name, Sight.of(state, name), nowTick);
+                see(name, DeviceVisibility.of(state, name), nowTick);
             } else {
                 requireNonNull(devices.get(name)).sampledTick = earlier.sampledTick;
             }
@@ -330,12 +335,12 @@ final class TrendRecorder {
                     Role.SIGHT.series(device, ""),
                     fromTick,
                     Kind.THEN,
-                    text(Sight.NOTHING.name()),
+                    text(DeviceVisibility.NOTHING.name()),
                     untilTick - fromTick));
         }
     }
 
-    private void see(String device, Sight sight, long tick) {
+    private void see(String device, DeviceVisibility sight, long tick) {
         add(Role.SIGHT.series(device, ""), tick, Kind.VALUE, text(sight.name()));
     }
 
@@ -362,7 +367,7 @@ final class TrendRecorder {
      * entry's time, which may fall in the next tick.
      */
     private long commandedTick(ShardState state, String device) {
-        Notes.Change change = state.notes().lastChange(device);
+        OperatorNotes.Change change = state.notes().lastChange(device);
         return change == null || change.txn() == null ? 0 : tick(change.steadyUs()) + 1;
     }
 

@@ -50,7 +50,7 @@ public record TrendSample(String series, long tick, Kind kind, Form form, long n
         OUTPUT,
         EVENT,
         HEALTH,
-        /** A {@link Sight}, by its name. */
+        /** A {@link DeviceVisibility}, by its name. */
         SIGHT;
 
         /** No device's name has a space, so its series sort together. */

@@ -38,8 +38,8 @@ final class BuildingImages {
         state.shelvedAlarms.writeTo(oversight, steadyUs);
         state.heldUp.values().forEach(held -> oversight.addHeldUp(shifted(held, -steadyUs)));
         DroppedOutputs.writeTo(state, oversight);
-        state.shelves.entries(state.plan.health()).stream()
-                .filter(entry -> !Unjudged.isOne(entry))
+        state.shardBags.entries(state.plan.health()).stream()
+                .filter(entry -> !UnknownHealth.isOne(entry))
                 .forEach(entry -> oversight.addHealth(Protos.data(entry)));
         oversight.setHighestIncarnation(UnitCounters.highest(state).getIncarnation());
         oversight.setShownMinute((int) ClockFacts.shownMinute(state));
@@ -117,7 +117,7 @@ final class BuildingImages {
         if (state.device(name).fitting.hasNameplate()) {
             device.setNameplate(state.device(name).fitting.getNameplate());
         }
-        for (Entry entry : state.shelves.entries(name)) {
+        for (Entry entry : state.shardBags.entries(name)) {
             if (state.plan.role(name, entry.tuple()) != PointSpec.Role.EVENT) {
                 device.addEntries(Protos.data(entry));
             }

@@ -25,7 +25,7 @@ import org.rouse.tuples.IndexedBag;
 /** A shard as it was at its moment in a backup. It shares its tuples with the bags, since they never change. */
 public final class BuildingMoment {
     private final long steadyUs;
-    private final Capture capture;
+    private final StateSnapshot stateSnapshot;
     private final BuildingImage.Oversight oversight;
     private final List<Delivery> deliveries = new ArrayList<>();
     private final Map<String, List<Entry>> stores = new LinkedHashMap<>();
@@ -42,13 +42,13 @@ public final class BuildingMoment {
 
     public BuildingMoment(ShardState state, long term, long steadyUs) {
         this.steadyUs = steadyUs;
-        capture = new Capture(state, state.plan.devices()::containsKey);
+        stateSnapshot = new StateSnapshot(state, state.plan.devices()::containsKey);
         oversight = BuildingImages.oversight(state, term, steadyUs);
         state.deliveries.values().forEach(deliveries::addAll);
         state.plan
                 .source()
                 .getBagsList()
-                .forEach(bag -> stores.put(bag.getName(), state.shelves.entries(bag.getName())));
+                .forEach(bag -> stores.put(bag.getName(), state.shardBags.entries(bag.getName())));
     }
 
     /** The branches in other shards that this one had committed, and had not yet heard the last of. */
@@ -61,9 +61,9 @@ public final class BuildingMoment {
      * carried out. It uses the moment up.
      */
     public Saved save(Set<Long> committed, LongSupplier storeIds) {
-        ShardState later = capture.revive();
+        ShardState later = stateSnapshot.revive();
         UnfinishedParts unfinished = new UnfinishedParts(later);
-        stores.keySet().forEach(bag -> later.shelves.bags.put(bag, new IndexedBag()));
+        stores.keySet().forEach(bag -> later.shardBags.bags.put(bag, new IndexedBag()));
         for (Prepared branch : List.copyOf(later.prepared.values())) {
             if (committed.contains(branch.getToken())) {
                 branch.getOpsList().forEach(this::noteIfTaken);
@@ -81,7 +81,7 @@ public final class BuildingMoment {
         owed.forEach(part -> carryOut(later, part, storeIds));
         later.parcels.heldStages().forEach(stage -> later.parcels.release(stage, storeIds.getAsLong()));
         stores.replaceAll(
-                (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shelves.entries(bag)));
+                (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shardBags.entries(bag)));
         Set<String> kept = later.plan.source().getBagsList().stream()
                 .filter(StoreBagSpec::getKept)
                 .map(StoreBagSpec::getName)

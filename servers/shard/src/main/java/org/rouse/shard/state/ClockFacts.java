@@ -31,7 +31,7 @@ public final class ClockFacts {
     /** The minute that the bag {@code clock} shows, counted from 1970 in local time; or zero. */
     public static long shownMinute(ShardState state) {
         LocalDateTime shown = ClockFace.read(
-                state.shelves.entries(Names.CLOCK).stream().map(Entry::tuple).toList());
+                state.shardBags.entries(Names.CLOCK).stream().map(Entry::tuple).toList());
         return shown == null ? 0 : shown.toEpochSecond(ZoneOffset.UTC) / 60;
     }
 
@@ -57,7 +57,7 @@ public final class ClockFacts {
     /** A longer step back is another day for all rules alike, or one would fire again and the one that undoes it would not. */
     static void tick(ShardState state, Ticked ticked) {
         long before = shownMinute(state);
-        ticked.getTuplesList().forEach(tuple -> state.shelves.replace(Names.CLOCK, Protos.entry(tuple)));
+        ticked.getTuplesList().forEach(tuple -> state.shardBags.replace(Names.CLOCK, Protos.entry(tuple)));
         if (state.factVersion < 3) {
             return;
         }
@@ -80,10 +80,10 @@ public final class ClockFacts {
 
     /** A shard that has no clock takes the backup's, so that it goes through the minutes since then as after any outage. */
     static void restore(ShardState state, int minute) {
-        if (minute > 0 && state.shelves.entries(Names.CLOCK).isEmpty()) {
+        if (minute > 0 && state.shardBags.entries(Names.CLOCK).isEmpty()) {
             long id = 0;
             for (Tuple tuple : ClockFace.at(LocalDateTime.ofEpochSecond(minute * 60L, 0, ZoneOffset.UTC))) {
-                state.shelves.add(Names.CLOCK, new Entry(--id, tuple));
+                state.shardBags.add(Names.CLOCK, new Entry(--id, tuple));
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Wiring;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
@@ -58,12 +58,12 @@ final class DeviceFacts {
         if (state.factVersion < 3) {
             settleAll(state, name);
         } else if (device.fits()) {
-            Snapshots.takeInPending(device);
-            Snapshots.conform(state, name);
+            JoinSnapshots.takeInPending(device);
+            JoinSnapshots.conform(state, name);
         }
         interruptHolds(state, name, false);
         restMomentary(state, name);
-        for (Entry entry : state.shelves.entries(name)) {
+        for (Entry entry : state.shardBags.entries(name)) {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
             }
@@ -77,10 +77,10 @@ final class DeviceFacts {
             Entry reading = sensor.hasReading() ? Protos.entry(sensor.getReading()) : null;
             if (reading != null
                     && state.plan.role(name, reading.tuple()) == PointSpec.Role.SENSOR
-                    && state.shelves.entries(name).stream()
+                    && state.shardBags.entries(name).stream()
                             .noneMatch(entry ->
                                     entry.id() == reading.id() || entry.tuple().equals(reading.tuple()))) {
-                state.shelves.replace(name, reading);
+                state.shardBags.replace(name, reading);
             }
         }
     }
@@ -93,9 +93,9 @@ final class DeviceFacts {
                 DeviceState device = state.device(name);
                 device.holds =
                         device.holds.without(hold -> ActuatorHolds.point(hold).equals(point.getName()));
-                if (state.shelves.entries(name).stream()
+                if (state.shardBags.entries(name).stream()
                         .noneMatch(entry -> entry.tuple().equals(rest))) {
-                    state.shelves.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), rest));
+                    state.shardBags.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), rest));
                 }
             }
         }
@@ -124,8 +124,8 @@ final class DeviceFacts {
             device.outageUs = 0;
         }
         if (state.factVersion >= 4 || (state.factVersion == 3 && !device.looselyDated)) {
-            state.shelves.feed().dateFact(device.sampledUs);
-            state.shelves.feed().doubtDate(sample.getMayBeOlderMs());
+            state.shardBags.feed().dateFact(device.sampledUs);
+            state.shardBags.feed().doubtDate(sample.getMayBeOlderMs());
         }
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {
@@ -139,8 +139,10 @@ final class DeviceFacts {
                     && sample.getKind() == Sample.Kind.BOOT
                     && sample.getNumber() == 1
                     && !device.joinedBlind;
-            state.shelves.noteGap(
-                    sampled.getDevice(), wentOnObserving ? Shelves.UNFOLLOWED : Shelves.ALL_POINTS, state.factVersion);
+            state.shardBags.noteGap(
+                    sampled.getDevice(),
+                    wentOnObserving ? ShardBags.UNFOLLOWED : ShardBags.ALL_POINTS,
+                    state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
@@ -167,7 +169,7 @@ final class DeviceFacts {
                 DeviceTupleIds.sampled(device.incarnation, sample.getNumber()),
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
-            state.shelves.replace(name, entry);
+            state.shardBags.replace(name, entry);
             if (sample.hasSkipped()) {
                 Skipped summary = sample.getSkipped();
                 device.skipped = new SkippedReadings(
@@ -177,7 +179,7 @@ final class DeviceFacts {
                         device.sampledUs - summary.getSpanMs() * 1000L);
             }
             if (device.unreadable.contains(point.getName()) && state.factVersion >= 3) {
-                state.shelves.noteGap(name, point.getName(), state.factVersion);
+                state.shardBags.noteGap(name, point.getName(), state.factVersion);
             }
             if (!device.unreadable.isEmpty()) {
                 device.unreadable = device.unreadable.stream()
@@ -186,12 +188,12 @@ final class DeviceFacts {
             }
         } else if (point.getRole() == PointSpec.Role.ACTUATOR && state.factVersion >= 3) {
             device.holds = device.holds.reported(entry.tuple().get(1), device.sampledUs);
-            state.shelves.touch(name);
+            state.shardBags.touch(name);
         } else if (point.getRole() == PointSpec.Role.EVENT
-                && requireNonNull(state.shelves.bag(name)).size() >= MOST_TUPLES) {
+                && requireNonNull(state.shardBags.bag(name)).size() >= MOST_TUPLES) {
             device.overflows++;
         } else if (point.getRole() == PointSpec.Role.EVENT) {
-            state.shelves.add(name, entry);
+            state.shardBags.add(name, entry);
             if (point.getExpiresMs() > 0) {
                 device.expiries.put(entry.id(), device.sampledUs + point.getExpiresMs() * 1000);
             }
@@ -207,7 +209,7 @@ final class DeviceFacts {
         DeviceState device = state.device(name);
         if (!device.holds.all().isEmpty()) {
             device.holds = device.holds.interrupted(number -> briefOnesGoOn || device.pending.containsKey(number));
-            state.shelves.touch(name);
+            state.shardBags.touch(name);
         }
     }
 
@@ -232,9 +234,9 @@ final class DeviceFacts {
         device.unreadable = Stream.concat(device.unreadable.stream(), Stream.of(point))
                 .distinct()
                 .toList();
-        for (Entry entry : state.shelves.entries(name)) {
+        for (Entry entry : state.shardBags.entries(name)) {
             if (entry.tuple().get(0).equals(Value.of(point))) {
-                state.shelves.remove(name, entry.id());
+                state.shardBags.remove(name, entry.id());
             }
         }
     }
@@ -254,19 +256,19 @@ final class DeviceFacts {
                     op,
                     steadyUs,
                     state.factVersion >= 4 ? ActuatorHolds.BRIEF_MAY_LAG_US : 0,
-                    Wiring.isWired(requireNonNull(state.plan.devices().get(op.getBag()))),
+                    WiredSpecs.isWired(requireNonNull(state.plan.devices().get(op.getBag()))),
                     number -> state.factVersion >= 3 && device.pending.containsKey(number));
             if (state.factVersion < 3) {
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
             }
-            state.shelves.touch(op.getBag());
+            state.shardBags.touch(op.getBag());
         }
     }
 
     static void dateHold(ShardState state, HoldDated dated) {
         DeviceState device = state.device(dated.getDevice());
         device.holds = device.holds.dated(dated.getId(), dated.getSteadyUs());
-        state.shelves.touch(dated.getDevice());
+        state.shardBags.touch(dated.getDevice());
     }
 
     static void number(ShardState state, Numbered numbered) {

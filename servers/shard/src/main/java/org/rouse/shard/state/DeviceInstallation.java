@@ -46,9 +46,9 @@ final class DeviceInstallation {
             if (state.factVersion >= 3) {
                 UnitCounters.pass(state, name, state.highest);
                 // A lock that this unit has under one of their numbers is for something else.
-                Snapshots.takeInPending(device);
+                JoinSnapshots.takeInPending(device);
             } else {
-                MendingFacts.fence(state, name, 0);
+                RecoveryFacts.fence(state, name, 0);
             }
             device.fitting = Fitting.getDefaultInstance();
         }
@@ -56,7 +56,7 @@ final class DeviceInstallation {
             device.awaitsHandover = spec.getFormerBuildingsCount() > 0;
         }
         if (before != null && state.factVersion >= 3 && !keepsItsOutputs(before)) {
-            Snapshots.leaveOutPending(device);
+            JoinSnapshots.leaveOutPending(device);
         }
         if (before == null || Units.hardwareId(before) != Units.hardwareId(spec)) {
             device.leased = device.leased.toBuilder().clearOutputs().build();
@@ -66,9 +66,9 @@ final class DeviceInstallation {
         }
         if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
             device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
-            state.shelves.bags.putIfAbsent(name, new IndexedBag());
+            state.shardBags.bags.putIfAbsent(name, new IndexedBag());
             device.holds = device.holds.without(hold -> !stays(Value.of(ActuatorHolds.point(hold))));
-            for (Entry entry : state.shelves.entries(name)) {
+            for (Entry entry : state.shardBags.entries(name)) {
                 if (!stays(entry.tuple().get(0))) {
                     state.take(name, entry.id());
                 }
@@ -77,7 +77,7 @@ final class DeviceInstallation {
                 giveFirstTuple(index);
             }
         }
-        Fittings.followPlan(state, spec);
+        ConfigurationCheck.followPlan(state, spec);
     }
 
     private boolean isElsewhere(DeviceSpec earlier) {
@@ -113,7 +113,7 @@ final class DeviceInstallation {
         PointSpec point = spec.getPoints(index);
         Tuple standing = DroppedOutputs.standing(state.device(name), point);
         if (standing != null && !stays(standing.get(0))) {
-            state.shelves.add(name, new Entry(unusedId(index), standing));
+            state.shardBags.add(name, new Entry(unusedId(index), standing));
             return;
         }
         boolean isActuator = point.getRole() == PointSpec.Role.ACTUATOR;
@@ -122,14 +122,14 @@ final class DeviceInstallation {
         }
         Tuple tuple = Tuple.point(point.getName(), Protos.value(point.getInitial()));
         if (!stays(tuple.get(0))) {
-            state.shelves.add(name, new Entry(unusedId(index), tuple));
+            state.shardBags.add(name, new Entry(unusedId(index), tuple));
         } else if (isActuator
                 && !isFirstFormat()
-                && state.shelves.entries(name).stream()
+                && state.shardBags.entries(name).stream()
                         .noneMatch(entry -> entry.tuple().get(0).equals(tuple.get(0)))) {
             // The site has only now given it an initial value, and a device takes no hold without one.
-            state.shelves.add(name, new Entry(unusedId(index), tuple));
-            MendingFacts.fence(state, name, 0);
+            state.shardBags.add(name, new Entry(unusedId(index), tuple));
+            RecoveryFacts.fence(state, name, 0);
         }
     }
 
@@ -140,7 +140,7 @@ final class DeviceInstallation {
 
     /** Points that an edit has moved may still hold the tuple of this index. */
     private long unusedId(int point) {
-        IndexedBag bag = requireNonNull(state.shelves.bag(name));
+        IndexedBag bag = requireNonNull(state.shardBags.bag(name));
         int index = point;
         while (bag.get(DeviceTupleIds.initial(index)) != null) {
             index++;

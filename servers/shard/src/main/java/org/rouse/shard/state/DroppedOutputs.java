@@ -27,7 +27,7 @@ final class DroppedOutputs {
             if (before.getSettings() != 0
                     && (after == null || !after.getPointsList().equals(before.getPointsList()))) {
                 DeviceState device = state.device(before.getName());
-                Stream<Tuple> commands = state.shelves.entries(before.getName()).stream()
+                Stream<Tuple> commands = state.shardBags.entries(before.getName()).stream()
                         .map(Entry::tuple)
                         .filter(tuple -> old.role(before.getName(), tuple) == PointSpec.Role.ACTUATOR);
                 device.leftStanding = newest(device.leftStanding.stream(), commands);

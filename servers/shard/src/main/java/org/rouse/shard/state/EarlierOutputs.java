@@ -22,7 +22,7 @@ final class EarlierOutputs {
         DeviceState device = state.device(name);
         PendingPart part = device.pending.get(op.getNumber());
         Set<TupleData> values = new LinkedHashSet<>(part == null ? List.of() : part.getEarlierList());
-        for (Entry entry : state.shelves.entries(name)) {
+        for (Entry entry : state.shardBags.entries(name)) {
             if (entry.tuple().get(0) instanceof Value.Text point
                     && state.plan.interlocks().names(name, point.text())) {
                 PriorityLayers.of(entry.tuple(), device.holds())

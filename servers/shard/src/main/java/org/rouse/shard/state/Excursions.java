@@ -94,7 +94,7 @@ public final class Excursions {
     }
 
     private void review(ShardState state, LimitSpec limit, ShardState.Listener listener) {
-        Entry entry = state.shelves.pointEntry(limit.getDevice(), limit.getPoint());
+        Entry entry = state.shardBags.pointEntry(limit.getDevice(), limit.getPoint());
         if (entry == null) {
             return;
         }

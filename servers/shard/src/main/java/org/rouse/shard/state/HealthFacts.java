@@ -81,7 +81,7 @@ public final class HealthFacts {
         String device = ((Value.Text) entry.tuple().get(0)).text();
         boolean wasSilent = state.factVersion >= 3 && shown(state, device) == Fitness.SILENT;
         forget(state, device);
-        state.shelves.add(state.plan.health(), entry);
+        state.shardBags.add(state.plan.health(), entry);
         DeviceState known = state.device(device);
         known.diagnosedUs = diagnosed.getSteadyUs();
         known.shown = Fitness.of(entry.tuple().get(1));
@@ -101,13 +101,13 @@ public final class HealthFacts {
     /** The tuples that these devices have, as they would be under their new names, and by those. */
     static Map<String, Tuple> underNewNames(ShardState state, Map<String, String> renames) {
         Map<String, Tuple> tuples = new LinkedHashMap<>();
-        for (Entry entry : state.shelves.entries(state.plan.health())) {
+        for (Entry entry : state.shardBags.entries(state.plan.health())) {
             String name = renames.get(((Value.Text) entry.tuple().get(0)).text());
             if (name != null) {
                 tuples.put(
                         name,
                         new Tuple(
-                                Unjudged.isOne(entry)
+                                UnknownHealth.isOne(entry)
                                         ? List.of(Value.of(name))
                                         : List.of(Value.of(name), entry.tuple().get(1))));
             }
@@ -119,10 +119,10 @@ public final class HealthFacts {
     static void putAll(ShardState state, Map<String, Tuple> tuples, long firstId) {
         long id = firstId;
         for (Map.Entry<String, Tuple> each : tuples.entrySet()) {
-            while (requireNonNull(state.shelves.bag(state.plan.health())).get(id) != null) {
+            while (requireNonNull(state.shardBags.bag(state.plan.health())).get(id) != null) {
                 id--;
             }
-            state.shelves.add(state.plan.health(), new Entry(id--, each.getValue()));
+            state.shardBags.add(state.plan.health(), new Entry(id--, each.getValue()));
             state.device(each.getKey()).knowsShown = false;
         }
     }
@@ -133,14 +133,14 @@ public final class HealthFacts {
         known.shown = null;
         known.knowsShown = true;
         if (old != null) {
-            state.shelves.remove(state.plan.health(), old.id());
+            state.shardBags.remove(state.plan.health(), old.id());
         } else {
-            Unjudged.forget(state, Condition.equalTo(Value.of(device)));
+            UnknownHealth.forget(state, Condition.equalTo(Value.of(device)));
         }
     }
 
     private static @Nullable Entry entry(ShardState state, String device) {
-        Iterator<Entry> found = state.shelves.find(
+        Iterator<Entry> found = state.shardBags.find(
                 state.plan.health(), new Pattern(List.of(Condition.equalTo(Value.of(device)), Condition.ANY)));
         return found.hasNext() ? found.next() : null;
     }

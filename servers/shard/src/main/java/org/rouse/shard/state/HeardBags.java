@@ -30,7 +30,7 @@ public final class HeardBags {
 
     /** All that a bag shows to a shard that follows it. */
     public BagChange.Builder whole(String bag) {
-        List<Entry> entries = new ArrayList<>(state.shelves.entries(bag));
+        List<Entry> entries = new ArrayList<>(state.shardBags.entries(bag));
         for (HeardInPause.Sensor sensor : sensors(bag)) {
             Value point = Value.of(sensor.getPoint());
             if (state.plan.role(bag, new Tuple(List.of(point))) == PointSpec.Role.SENSOR) {
@@ -60,7 +60,7 @@ public final class HeardBags {
     }
 
     void changed(String bag) {
-        if (state.shelves.exported.contains(bag) && !sensors(bag).isEmpty()) {
+        if (state.shardBags.exported.contains(bag) && !sensors(bag).isEmpty()) {
             unfed.add(bag);
         }
     }
@@ -70,7 +70,7 @@ public final class HeardBags {
             return;
         }
         for (String bag : unfed) {
-            if (state.shelves.exported.contains(bag)) {
+            if (state.shardBags.exported.contains(bag)) {
                 state.feedWhole(bag);
             }
         }

@@ -19,7 +19,7 @@ public final class Indexer {
     private static final long PAUSE_US = 5_000;
     private static final int SCANS_A_SLICE = 2;
 
-    private final Supplier<Shelves> shelves;
+    private final Supplier<ShardBags> shardBags;
     private final IntSupplier mostIndexes;
     private final BiConsumer<Long, Runnable> timer;
     private final Consumer<String> onTurn;
@@ -29,11 +29,11 @@ public final class Indexer {
 
     /** {@code onTurn} hears the names of the bags whose searches were put off, when they may be tried again. */
     public Indexer(
-            Supplier<Shelves> shelves,
+            Supplier<ShardBags> shardBags,
             IntSupplier mostIndexes,
             BiConsumer<Long, Runnable> timer,
             Consumer<String> onTurn) {
-        this.shelves = shelves;
+        this.shardBags = shardBags;
         this.mostIndexes = mostIndexes;
         this.timer = timer;
         this.onTurn = onTurn;
@@ -41,7 +41,7 @@ public final class Indexer {
 
     /** Whether this search may be made now. */
     public boolean admits(String name, Pattern pattern) {
-        IndexedBag bag = shelves.get().bag(name);
+        IndexedBag bag = shardBags.get().bag(name);
         if (bag == null || !bag.wouldScan(pattern)) {
             return true;
         }
@@ -55,8 +55,8 @@ public final class Indexer {
 
     /** Takes up the indexes that other searches have begun, and drops those that the heap has no room for. */
     public void poll() {
-        shelves.get().limitIndexes(mostIndexes.getAsInt());
-        if (shelves.get().isIndexing()) {
+        shardBags.get().limitIndexes(mostIndexes.getAsInt());
+        if (shardBags.get().isIndexing()) {
             schedule();
         }
     }
@@ -71,7 +71,7 @@ public final class Indexer {
     private void slice() {
         scheduled = false;
         scans = 0;
-        shelves.get().growIndex(SLICE_TUPLES);
+        shardBags.get().growIndex(SLICE_TUPLES);
         poll();
         List<String> bags = List.copyOf(awaited);
         awaited.clear();

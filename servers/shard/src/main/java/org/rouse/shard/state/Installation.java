@@ -19,23 +19,23 @@ final class Installation {
         if (state.factVersion >= 3) {
             state.highest = UnitCounters.highest(state);
             GainedOwners.carryOver(state, state.plan.source(), plan.source());
-            state.plan.exported().forEach(bag -> followed.put(bag, state.shelves.bag(bag)));
+            state.plan.exported().forEach(bag -> followed.put(bag, state.shardBags.bag(bag)));
         }
         Plan old = Renames.carryOut(state, state.plan, plan, renamesHealth);
         if (state.factVersion >= 3) {
             DroppedOutputs.note(state, old, plan);
         }
         state.adopt(plan);
-        state.shelves.weighAgain();
+        state.shardBags.weighAgain();
 
-        state.shelves
+        state.shardBags
                 .bags
                 .keySet()
                 .removeIf(bag -> plan.owns(bag)
                         ? old.stores().contains(bag) != plan.stores().contains(bag)
                         : !plan.imports(bag));
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
-                .forEach(bag -> state.shelves.bags.putIfAbsent(bag, new IndexedBag()));
+                .forEach(bag -> state.shardBags.bags.putIfAbsent(bag, new IndexedBag()));
         state.rests.keySet().retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
         state.cascades.keySet().retainAll(plan.rules().keySet());
@@ -43,10 +43,10 @@ final class Installation {
         state.pasts.keepOnly(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
-            if (state.shelves.bag(bag.getName()) == null) {
-                state.shelves.reset(bag.getName().intern());
+            if (state.shardBags.bag(bag.getName()) == null) {
+                state.shardBags.reset(bag.getName().intern());
                 for (int index = 0; index < bag.getHoldsCount(); index++) {
-                    state.shelves.add(
+                    state.shardBags.add(
                             bag.getName(), new Entry(firstId(plan, index), Protos.tuple(bag.getHolds(index))));
                 }
             }
@@ -59,7 +59,7 @@ final class Installation {
         plan.devices().values().forEach(device -> DeviceInstallation.install(state, old, device));
         for (String bag : plan.exported()) {
             if (!old.exported().contains(bag)
-                    || (followed.containsKey(bag) && !isSame(followed.get(bag), state.shelves.bag(bag)))) {
+                    || (followed.containsKey(bag) && !isSame(followed.get(bag), state.shardBags.bag(bag)))) {
                 state.feedWhole(bag);
             }
         }

@@ -35,7 +35,7 @@ final class Renames {
      */
     static Plan carryOut(ShardState state, Plan old, Plan plan, boolean withHealth) {
         Map<String, String> renames = state.factVersion >= 3
-                ? new Succession(old.source(), plan.source()).renames()
+                ? new DeviceSuccessors(old.source(), plan.source()).renames()
                 : byAddress(old.source().getDevicesList(), plan.source().getDevicesList());
         if (renames.isEmpty()) {
             return old;
@@ -63,7 +63,7 @@ final class Renames {
             DeviceState moved = new DeviceState(left);
             moved.heard(left.heardUs());
             devices.put(to, moved);
-            bags.put(to, state.shelves.bags.remove(from));
+            bags.put(to, state.shardBags.bags.remove(from));
             left.pending.clear();
             left.expiries.clear();
             left.holds = ActuatorHolds.NONE;
@@ -71,7 +71,7 @@ final class Renames {
         devices.forEach((name, device) -> device.holds = device.holds.on(name));
         state.devices.putAll(devices);
         HealthFacts.putAll(state, health, Installation.firstId(plan, 0));
-        state.shelves.bags.putAll(bags);
+        state.shardBags.bags.putAll(bags);
         if (state.factVersion < 3) {
             bags.keySet().stream().filter(old.exported()::contains).forEach(state::feedWhole);
         }

@@ -35,7 +35,7 @@ public final class ShardState {
     public static final long UNDATED = Long.MAX_VALUE;
 
     Plan plan = new Plan(BuildingPlan.getDefaultInstance());
-    final Shelves shelves = new Shelves();
+    final ShardBags shardBags = new ShardBags();
     final BagMap<DeviceState> devices = new BagMap<>();
     final Map<String, Served> cells = new LinkedHashMap<>();
     final Map<Long, Mark> marks = new LinkedHashMap<>();
@@ -53,7 +53,7 @@ public final class ShardState {
     final Map<Long, Cascade> cascades = new LinkedHashMap<>();
     final Map<Long, HeldUp> heldUp = new LinkedHashMap<>();
 
-    final Copies copies = new Copies(this);
+    final FollowedBags copies = new FollowedBags(this);
     final HeardBags heard = new HeardBags(this);
     final RulePasts pasts = new RulePasts();
     final TakenAbroad takenAbroad = new TakenAbroad();
@@ -62,7 +62,7 @@ public final class ShardState {
     final OpenConditions conditions = new OpenConditions();
     final Excursions excursions = new Excursions();
     final ShelvedAlarms shelvedAlarms = new ShelvedAlarms();
-    final Notes notes = new Notes();
+    final OperatorNotes notes = new OperatorNotes();
     final StagedParts staged = new StagedParts(this);
     final Parcels parcels = new Parcels();
     final UnappliedParts unapplied = new UnappliedParts();
@@ -124,7 +124,7 @@ public final class ShardState {
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan), fact.getRenamesHealth());
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
-            case FITTED -> Fittings.fit(this, fact.getFitted());
+            case FITTED -> ConfigurationCheck.fit(this, fact.getFitted());
             case STAGES_DATED -> staged.date(fact.getStagesDated());
             case PARTS_DATED -> DeviceFacts.dateParts(this, fact.getPartsDated());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
@@ -203,21 +203,21 @@ public final class ShardState {
             }
             case STALE_VOTE, AUDIT_RESTORED -> {}
             case RADIO_ALARM -> notes.noteRadio(fact.getRadioAlarm());
-            case MENDING -> MendingFacts.mend(this, fact.getMending());
+            case MENDING -> RecoveryFacts.mend(this, fact.getMending());
             case FENCED ->
-                MendingFacts.fence(
+                RecoveryFacts.fence(
                         this, fact.getFenced().getDevice(), fact.getFenced().getIncarnation());
             case KIND_NOT_SET ->
                 throw new IllegalStateException("the log holds a fact of a later release; upgrade this node");
         }
-        shelves.changed().forEach(heard::changed);
+        shardBags.changed().forEach(heard::changed);
         heard.endFact();
-        shelves.endFact(!fact.hasMending(), bag -> {
+        shardBags.endFact(!fact.hasMending(), bag -> {
             notes.changed(bag, fact);
             listener.bagChanged(bag);
         });
         if (factVersion < 4) {
-            shelves.feed().forgetNews();
+            shardBags.feed().forgetNews();
         }
         excursions.follow(this, fact, listener);
         staged.endFact(listener::stagesChanged);
@@ -239,12 +239,12 @@ public final class ShardState {
         return tokens;
     }
 
-    public Notes notes() {
+    public OperatorNotes notes() {
         return notes;
     }
 
-    public Shelves shelves() {
-        return shelves;
+    public ShardBags shardBags() {
+        return shardBags;
     }
 
     public DeviceState device(String name) {
@@ -283,13 +283,13 @@ public final class ShardState {
         return moments.get(rule);
     }
 
-    public Copies copies() {
+    public FollowedBags copies() {
         return copies;
     }
 
     /** Of the tuples in this building's own bags. */
     public long ownHeapBytes() {
-        return shelves.heapBytes() - copies.heapBytes();
+        return shardBags.heapBytes() - copies.heapBytes();
     }
 
     public HeardBags heard() {
@@ -369,14 +369,14 @@ public final class ShardState {
     void adopt(Plan newPlan) {
         plan = newPlan;
         roll = null;
-        shelves.exported = plan.exported();
-        shelves.bags.renumber(plan.numbers());
+        shardBags.exported = plan.exported();
+        shardBags.bags.renumber(plan.numbers());
         devices.renumber(plan.numbers());
         notes.changes.renumber(plan.numbers());
     }
 
     void take(String bag, long id) {
-        shelves.remove(bag, id);
+        shardBags.remove(bag, id);
         DeviceState device = devices.get(bag);
         if (device != null) {
             device.expiries.remove(id);
@@ -392,10 +392,11 @@ public final class ShardState {
     }
 
     void feedWhole(String bag) {
-        boolean paged =
-                factVersion >= 3 && plan.stores().contains(bag) && shelves.heapBytes(bag) > Shelves.MOST_WHOLE_BYTES;
-        shelves.feedWhole(
-                paged ? Shelves.paged(bag) : heard.whole(bag),
+        boolean paged = factVersion >= 3
+                && plan.stores().contains(bag)
+                && shardBags.heapBytes(bag) > ShardBags.MOST_WHOLE_BYTES;
+        shardBags.feedWhole(
+                paged ? ShardBags.paged(bag) : heard.whole(bag),
                 factVersion >= 3 ? plan.source().getVersion() : 0);
     }
 }

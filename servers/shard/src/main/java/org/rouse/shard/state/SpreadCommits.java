@@ -94,7 +94,7 @@ public final class SpreadCommits {
         half.getAwaited().getWritesList().stream()
                 .map(SpreadCommits::bag)
                 .filter(bag -> half.getDecidedHere() && state.plan.isFarAlternative(bag))
-                .forEach(state.shelves::touch);
+                .forEach(state.shardBags::touch);
     }
 
     /** This shard has applied its own share. {@code spread} is empty for most commits. */
@@ -105,7 +105,7 @@ public final class SpreadCommits {
         for (int index = 0; index < spread.getWritesCount(); index++) {
             String bag = bag(spread.getWrites(index));
             if (state.plan.exported().contains(bag)) {
-                state.shelves.feed().add(bag, BagChange.newBuilder().setSpread(spread));
+                state.shardBags.feed().add(bag, BagChange.newBuilder().setSpread(spread));
                 return;
             }
         }
@@ -120,7 +120,7 @@ public final class SpreadCommits {
         for (TxnId txn : txns) {
             HalfShown half = halfShown.get(txn);
             if (half != null) {
-                half.getShownBagsList().forEach(state.shelves::touch);
+                half.getShownBagsList().forEach(state.shardBags::touch);
                 touchAlternatives(half);
                 arrived(txn, SpreadCommit.getDefaultInstance(), building);
             }
@@ -146,7 +146,7 @@ public final class SpreadCommits {
         half.addAllShownBags(half.getAwaited().getWritesList().stream()
                 .filter(isIn(building))
                 .map(SpreadCommits::bag)
-                .filter(bag -> state.shelves.bag(bag) != null)
+                .filter(bag -> state.shardBags.bag(bag) != null)
                 .distinct()
                 .toList());
         if (half.getShownBagsCount() > 0 || half.getDecidedHere()) {
@@ -171,7 +171,7 @@ public final class SpreadCommits {
     }
 
     private boolean isPutAlready(WatchedWrite write) {
-        IndexedBag copy = state.shelves.bag(bag(write));
+        IndexedBag copy = state.shardBags.bag(bag(write));
         return write.getOp().getVerb() == Verb.PUT
                 && !write.getReplaces()
                 && copy != null

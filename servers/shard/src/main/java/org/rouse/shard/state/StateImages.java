@@ -9,7 +9,7 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.IndexedBag;
 
-/** Makes a {@link ShardState} from a snapshot, and the small parts of a snapshot from one. {@link Capture} has the large. */
+/** Makes a {@link ShardState} from a snapshot, and the small parts of a snapshot from one. {@link StateSnapshot} has the large. */
 public final class StateImages {
     private StateImages() {}
 
@@ -49,8 +49,8 @@ public final class StateImages {
         if (state.tokens.getSerializedSize() > 0) {
             image.setRoll(state.tokens);
         }
-        state.shelves.feed().writeTo(image);
-        image.addAllUntoldGaps(state.shelves.untoldGaps);
+        state.shardBags.feed().writeTo(image);
+        image.addAllUntoldGaps(state.shardBags.untoldGaps);
         state.takenAbroad.writeTo(image);
         state.copies.writeTo(image);
         state.pasts.writeTo(image);
@@ -71,15 +71,15 @@ public final class StateImages {
     static ShardState restore(Plan plan, StateImage image) {
         ShardState state = new ShardState();
         state.adopt(plan);
-        state.shelves.feed().readFrom(image);
-        state.shelves.untoldGaps.addAll(image.getUntoldGapsList());
+        state.shardBags.feed().readFrom(image);
+        state.shardBags.untoldGaps.addAll(image.getUntoldGapsList());
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();
         image.getDevicesList().forEach(device -> add(state, device.getName().intern(), new DeviceState(device)));
         for (StateImage.BagImage entries : image.getBagsList()) {
             IndexedBag bag = new IndexedBag();
             entries.getEntriesList().forEach(entry -> bag.add(Protos.entry(entry)));
-            state.shelves.bags.put(entries.getName().intern(), bag);
+            state.shardBags.bags.put(entries.getName().intern(), bag);
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);

@@ -46,7 +46,7 @@ public final class TakenAbroad {
     }
 
     private static boolean isShown(Op take, ShardState state) {
-        var copy = state.shelves.bag(take.getBag());
+        var copy = state.shardBags.bag(take.getBag());
         return state.copies.isUnfinished(take.getBag())
                 || (copy != null && copy.get(take.getEntry().getId()) != null);
     }

@@ -176,7 +176,7 @@ final class TransactionFacts {
     /** Other buildings' rules order a commit's changes by this time. */
     private static void dateChanges(ShardState state, long decidedUs) {
         if (state.factVersion >= 4) {
-            state.shelves.feed().dateFact(decidedUs);
+            state.shardBags.feed().dateFact(decidedUs);
         }
     }
 
@@ -201,9 +201,9 @@ final class TransactionFacts {
                 state.take(op.getBag(), op.getEntry().getId());
             } else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
                 if (put.replaces()) {
-                    state.shelves.replace(put.bag(), put.entry());
+                    state.shardBags.replace(put.bag(), put.entry());
                 } else {
-                    state.shelves.add(put.bag(), put.entry());
+                    state.shardBags.add(put.bag(), put.entry());
                 }
             } else {
                 DeviceFacts.claim(state, op, steadyUs);
@@ -229,7 +229,8 @@ final class TransactionFacts {
                 .setUrgency(urgency);
         if (state.factVersion >= 3) {
             PendingPart earlierOps = state.device(op.getBag()).pending.get(op.getNumber());
-            part.setFleeting((earlierOps != null && earlierOps.getFleeting()) || Snapshots.isFleeting(state.plan, op));
+            part.setFleeting(
+                    (earlierOps != null && earlierOps.getFleeting()) || JoinSnapshots.isFleeting(state.plan, op));
         }
         boolean commands = op.getVerb() == Verb.PUT || (op.getVerb() == Verb.HOLD && state.factVersion >= 3);
         if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
@@ -247,7 +248,7 @@ final class TransactionFacts {
         Map<Stored, Verb> written = new HashMap<>(4);
         for (Op op : ops) {
             String name = op.getBag();
-            IndexedBag bag = state.plan.stores().contains(name) ? state.shelves.bag(name) : null;
+            IndexedBag bag = state.plan.stores().contains(name) ? state.shardBags.bag(name) : null;
             if (bag == null || op.getStage() > 0) {
                 continue;
             }
@@ -258,7 +259,7 @@ final class TransactionFacts {
                     earlier.add(Ops.effect(undecoded.remove(), state.plan));
                 }
                 Pattern pattern = Protos.pattern(op.getPatternList());
-                if (Overlay.find(state.shelves.find(name, pattern), name, pattern, earlier)
+                if (Overlay.find(state.shardBags.find(name, pattern), name, pattern, earlier)
                         .hasNext()) {
                     return name;
                 }

@@ -53,6 +53,6 @@ public final class UnitCounters {
         DeviceState device = state.device(name);
         device.nextNumber = Math.max(device.nextNumber, used.getNextNumber());
         state.heard.forget(name);
-        MendingFacts.fence(state, name, used.getIncarnation() + 1);
+        RecoveryFacts.fence(state, name, used.getIncarnation() + 1);
     }
 }

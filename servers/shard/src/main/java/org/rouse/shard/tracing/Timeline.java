@@ -33,7 +33,7 @@ public final class Timeline {
     static final class Part {
         final Timeline timeline;
         final String device;
-        final Usage usage;
+        final DeviceUsage usage;
         final long number;
         /** The device's next older part that is open. */
         @Nullable
@@ -47,7 +47,7 @@ public final class Timeline {
         boolean votedInReport;
         boolean released;
 
-        Part(Timeline timeline, String device, Usage usage, long number) {
+        Part(Timeline timeline, String device, DeviceUsage usage, long number) {
             this.usage = usage;
             this.timeline = timeline;
             this.device = device;

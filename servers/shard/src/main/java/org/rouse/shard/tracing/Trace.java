@@ -30,15 +30,15 @@ public final class Trace {
     /** A reading that was logged longer than this before a match first fired did not set it off: a timer or another bag did. */
     private static final long MATCHED_WITHIN_US = 50_000;
 
-    private static final Usage UNUSED = new Usage();
+    private static final DeviceUsage UNUSED = new DeviceUsage();
 
     private final String building;
     private final Loop loop;
     private final long startedUs;
     private final Map<TxnId, Timeline> timelines = new LinkedHashMap<>();
-    private final BagMap<Usage> usages = new BagMap<>();
+    private final BagMap<DeviceUsage> usages = new BagMap<>();
     private final Map<String, Attempts> attempts = new HashMap<>();
-    private final Waits waits = new Waits();
+    private final WaitHistograms waits = new WaitHistograms();
     private int parts;
 
     /** How a rule's firings have ended, and when the last did. */
@@ -56,7 +56,7 @@ public final class Trace {
 
     /** Asking a part again leaves its first time as it is. */
     public void called(TxnId txn, String device, long number) {
-        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
+        DeviceUsage usage = usages.computeIfAbsent(device, any -> new DeviceUsage());
         if (usage.open(number) != null) {
             return;
         }
@@ -111,14 +111,14 @@ public final class Trace {
     }
 
     public void sampled(String device, long tupleId, long takenWallUs) {
-        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
-        usage.sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
+        DeviceUsage usage = usages.computeIfAbsent(device, any -> new DeviceUsage());
+        usage.sampled(new DeviceUsage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
         usage.changed(loop.nowUs());
     }
 
     /** What the device shows has changed with no sample: an event has expired, or an actuator stands elsewhere. */
     public void changed(String device) {
-        usages.computeIfAbsent(device, any -> new Usage()).changed(loop.nowUs());
+        usages.computeIfAbsent(device, any -> new DeviceUsage()).changed(loop.nowUs());
     }
 
     /** At the home, before any device is told. {@code sinceWallUs} is when its match first fired, or its client asked. */
@@ -185,7 +185,7 @@ public final class Trace {
         return waits.totals();
     }
 
-    public Usage usage(String device) {
+    public DeviceUsage usage(String device) {
         return usages.getOrDefault(device, UNUSED);
     }
 
@@ -221,7 +221,7 @@ public final class Trace {
     private long setOffUs(Decision decision, long sinceWallUs) {
         long newestUs = Long.MIN_VALUE;
         for (Op op : decision.getOpsList()) {
-            Usage.SampleTimes sample = op.getEntry().getId() < 0
+            DeviceUsage.SampleTimes sample = op.getEntry().getId() < 0
                     ? usage(op.getBag()).sample(op.getEntry().getId())
                     : null;
             if (sample != null

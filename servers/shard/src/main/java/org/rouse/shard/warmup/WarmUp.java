@@ -16,7 +16,7 @@ import org.rouse.platform.VirtualClock;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 
 /**
  * Has two made-up shards serve a few hundred firings and some changes of leader, on a virtual clock and with nothing of the node's own. A
@@ -140,7 +140,7 @@ public final class WarmUp {
     }
 
     private final class Host implements ShardHost {
-        private final Heap heap = Heap.of(Long.MAX_VALUE);
+        private final HeapLimits heapLimits = HeapLimits.of(Long.MAX_VALUE);
 
         @Override
         public List<String> members(String building) {
@@ -148,8 +148,8 @@ public final class WarmUp {
         }
 
         @Override
-        public Heap heap() {
-            return heap;
+        public HeapLimits heapLimits() {
+            return heapLimits;
         }
 
         @Override

@@ -14,13 +14,13 @@ class BreakerTest {
     private static final int HOUR_S = 3_600;
     private static final double ALLOWANCE_UA = 6;
 
-    private Ration ration = new Ration();
+    private DeviceBudget ration = new DeviceBudget();
 
     @Test
     void noHourWastesAQuarterOfADayWhateverProbesFindAndHoweverOftenLeadersChange() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
-            ration = new Ration();
+            ration = new DeviceBudget();
             Spender rule = new Spender(1, false, seed % 2 == 0, 5 * SECOND_US);
             long tookUs = random.nextLong(5 * SECOND_US);
             int findings = 1 + random.nextInt(3);
@@ -30,14 +30,14 @@ class BreakerTest {
                     int nowS = second;
                     lastHour.add(nowS);
                     lastHour.removeIf(atS -> atS <= nowS - HOUR_S);
-                    assertThat(lastHour.size() * Ration.partUc(tookUs, Listening.USUAL))
+                    assertThat(lastHour.size() * DeviceBudget.partUc(tookUs, AwakeTime.USUAL))
                             .as("seed %d", seed)
                             .isLessThan(ALLOWANCE_UA * 86_400 / 4);
                     second += 5;
                 }
                 // A new leader cannot tell whether the last minute was quiet, so an urgent rule starts afresh.
                 if (!rule.urgent() && random.nextInt(300) == 0) {
-                    ration = Ration.of(ration.book().build(), second * SECOND_US);
+                    ration = DeviceBudget.of(ration.book().build(), second * SECOND_US);
                 }
             }
         }
@@ -48,7 +48,7 @@ class BreakerTest {
         Spender rule = new Spender(1, false, false, 5 * SECOND_US);
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
-            ration = new Ration();
+            ration = new DeviceBudget();
             long tookUs = random.nextLong(5 * SECOND_US);
             int ailsS = random.nextInt(5 * HOUR_S);
             for (int second = 0; second < ailsS; second += 5) {
@@ -66,7 +66,7 @@ class BreakerTest {
         if (ration.needsAProbe(rule) && ration.openForUs(rule, finding) > 0) {
             return false;
         }
-        ration.failed(rule, TxnId.newBuilder().setCounter(second).build(), tookUs, Listening.USUAL, 0);
+        ration.failed(rule, TxnId.newBuilder().setCounter(second).build(), tookUs, AwakeTime.USUAL, 0);
         return true;
     }
 }

@@ -42,7 +42,7 @@ class EveryFieldTest {
 
     @Test
     void aNewLeadersCopyOfTheStateKeepsEveryField() throws InvalidProtocolBufferException {
-        assertSameFields(imageOf(new Capture(StateImages.restore(plan("a/fan"), image)).revive()), image);
+        assertSameFields(imageOf(new StateSnapshot(StateImages.restore(plan("a/fan"), image)).revive()), image);
     }
 
     @Test
@@ -73,7 +73,7 @@ class EveryFieldTest {
     }
 
     private static StateImage imageOf(ShardState state) throws InvalidProtocolBufferException {
-        return StateImage.parseFrom(new Capture(state).encode());
+        return StateImage.parseFrom(new StateSnapshot(state).encode());
     }
 
     private static void assertSameFields(Message actual, Message expected) {

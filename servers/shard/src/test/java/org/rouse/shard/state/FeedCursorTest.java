@@ -27,23 +27,23 @@ class FeedCursorTest {
 
     @Test
     void aBootThatAnEarlierReleaseLoggedMovesNoCursor() {
-        long before = owner.shelves().feed().cursor();
+        long before = owner.shardBags().feed().cursor();
         sample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT));
-        assertThat(owner.shelves().feed().cursor()).isEqualTo(before);
+        assertThat(owner.shardBags().feed().cursor()).isEqualTo(before);
 
         sample(reading(2));
-        assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
+        assertThat(owner.shardBags().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
     }
 
     @Test
     void aSnapshotKeepsAGapThatHasYetToBeFed() {
-        long before = owner.shelves().feed().cursor();
+        long before = owner.shardBags().feed().cursor();
         sample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT));
 
-        owner = new Capture(owner).revive();
+        owner = new StateSnapshot(owner).revive();
         sample(reading(2));
 
-        assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
+        assertThat(owner.shardBags().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
     }
 
     @Test
@@ -57,7 +57,7 @@ class FeedCursorTest {
         home.apply(Fact.newBuilder().setFollowed(feed.setWhole(true)).build(), NOBODY);
         home.apply(Fact.newBuilder().setFollowed(feed.setWhole(false)).build(), NOBODY);
 
-        assertThat(home.shelves().entries(SENSOR)).hasSize(1);
+        assertThat(home.shardBags().entries(SENSOR)).hasSize(1);
     }
 
     private void sample(Sample.Builder sample) {

@@ -18,16 +18,16 @@ import org.rouse.tuples.Value;
 class IndexLimitTest {
     private static final int FIELDS = 8;
 
-    private final Shelves shelves = new Shelves();
-    private final Heap heap = Heap.of(1 << 30);
+    private final ShardBags shardBags = new ShardBags();
+    private final HeapLimits heapLimits = HeapLimits.of(1 << 30);
     private final Indexer indexer =
-            new Indexer(() -> shelves, heap::mostIndexes, (delayUs, task) -> task.run(), bag -> {});
+            new Indexer(() -> shardBags, heapLimits::mostIndexes, (delayUs, task) -> task.run(), bag -> {});
 
     @BeforeEach
     void fill() {
-        shelves.reset("a/store");
+        shardBags.reset("a/store");
         for (int n = 1; n <= 100; n++) {
-            shelves.add("a/store", new Entry(n, new Tuple(Collections.nCopies(FIELDS, Value.of(n)))));
+            shardBags.add("a/store", new Entry(n, new Tuple(Collections.nCopies(FIELDS, Value.of(n)))));
         }
     }
 
@@ -36,7 +36,7 @@ class IndexLimitTest {
         searchEachField();
         assertThat(indexes()).isEqualTo(FIELDS);
 
-        heap.tuples().use("b", 1 << 27);
+        heapLimits.tuples().use("b", 1 << 27);
         indexer.poll();
         assertThat(indexes()).isEqualTo(4);
         searchEachField();
@@ -47,7 +47,7 @@ class IndexLimitTest {
     void readersGetAnIndexOnlyByAskingOftenAndNeverMoreThanHalfOfThem() {
         for (int round = 0; round < 100; round++) {
             for (int field = 0; field < FIELDS; field++) {
-                shelves.look("a/store", seven(field));
+                shardBags.look("a/store", seven(field));
                 indexer.poll();
             }
             assertThat(indexes()).isEqualTo(round < 15 ? 0 : 6);
@@ -56,12 +56,12 @@ class IndexLimitTest {
 
     private void searchEachField() {
         for (int field = 0; field < FIELDS; field++) {
-            assertThat(shelves.find("a/store", seven(field)).next().id()).isEqualTo(7);
+            assertThat(shardBags.find("a/store", seven(field)).next().id()).isEqualTo(7);
         }
     }
 
     private int indexes() {
-        return Objects.requireNonNull(shelves.bag("a/store")).indexes();
+        return Objects.requireNonNull(shardBags.bag("a/store")).indexes();
     }
 
     private static Pattern seven(int field) {

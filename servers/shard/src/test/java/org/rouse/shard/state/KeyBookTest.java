@@ -18,8 +18,8 @@ import org.rouse.replication.MachineImage;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.replication.proto.SnapshotHeader;
 import org.rouse.replication.proto.Standing;
+import org.rouse.replication.store.FatalErrorHandler;
 import org.rouse.replication.store.GroupStore;
-import org.rouse.replication.store.Halt;
 import org.rouse.replication.store.NodeLog;
 import org.rouse.replication.store.Snapshot;
 import org.rouse.shard.proto.Decided;
@@ -165,7 +165,7 @@ class KeyBookTest {
     }
 
     private static GroupStore store(SimulatedDisk disk, VirtualClock clock) {
-        NodeLog log = new NodeLog(disk, new Halt(Assertions::fail), 1 << 20);
+        NodeLog log = new NodeLog(disk, new FatalErrorHandler(Assertions::fail), 1 << 20);
         return new GroupStore("a", log, clock::execute, clock::nowUs, List::of);
     }
 

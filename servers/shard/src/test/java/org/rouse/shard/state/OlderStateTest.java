@@ -64,10 +64,10 @@ class OlderStateTest {
     @Test
     void aJoinRemovesTheTupleOfAPointThatIsGone() {
         install(1, OWNED, 2);
-        state.shelves.add("b/fan", new Entry(7, Tuple.point("boost", Value.of(1))));
+        state.shardBags.add("b/fan", new Entry(7, Tuple.point("boost", Value.of(1))));
         apply(Fact.newBuilder().setJoined(Joined.newBuilder().setDevice("b/fan")), 3);
 
-        assertThat(state.shelves.entries("b/fan")).isEmpty();
+        assertThat(state.shardBags.entries("b/fan")).isEmpty();
     }
 
     private static String rule(String owner) {

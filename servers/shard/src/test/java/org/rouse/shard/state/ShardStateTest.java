@@ -31,7 +31,7 @@ class ShardStateTest {
                 .setVerb(Verb.GET)
                 .setBag("a/tokens")
                 .setEntry(Protos.data(
-                        state.shelves().entries("a/tokens").iterator().next()));
+                        state.shardBags().entries("a/tokens").iterator().next()));
         Fact.Builder decided = Fact.newBuilder()
                 .setDecided(Decided.newBuilder()
                         .setDecision(Decision.newBuilder()

@@ -41,7 +41,7 @@ public final class Fleet implements AutoCloseable {
 
     private final Scenario scenario;
     private final Path folder;
-    private final Guardian janitor;
+    private final CleanupGuard janitor;
     private final List<Slot> slots = new CopyOnWriteArrayList<>();
     private final Map<String, Slot> slotsByNode = new HashMap<>();
     private final Map<String, Slot> slotsByCell = new HashMap<>();
@@ -61,7 +61,7 @@ public final class Fleet implements AutoCloseable {
     public Fleet(Scenario scenario, Path parent) throws IOException {
         this.scenario = scenario;
         folder = Files.createTempDirectory(parent, "rouse-").toAbsolutePath();
-        janitor = Guardian.deleting(folder);
+        janitor = CleanupGuard.deleting(folder);
         Runtime.getRuntime().addShutdownHook(atExit);
     }
 

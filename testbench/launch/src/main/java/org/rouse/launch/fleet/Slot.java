@@ -34,7 +34,7 @@ public final class Slot {
     private final Set<String> linesDown = new TreeSet<>();
     private Child child;
     private Brake brake = Brake.OFF;
-    private @Nullable Guardian braking;
+    private @Nullable CleanupGuard braking;
     private boolean closed;
 
     private enum Brake {
@@ -184,8 +184,8 @@ public final class Slot {
         brake = wanted;
         braking = switch (wanted) {
             case OFF -> null;
-            case SLOWED -> Guardian.slowing(child.pid());
-            case PAUSED -> Guardian.pausing(child.pid());
+            case SLOWED -> CleanupGuard.slowing(child.pid());
+            case PAUSED -> CleanupGuard.pausing(child.pid());
         };
     }
 

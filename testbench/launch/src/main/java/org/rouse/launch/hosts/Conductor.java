@@ -43,15 +43,16 @@ final class Conductor {
     private static final long FAREWELL_MS = 4_000;
 
     private final Scenario scenario;
-    private final Roll roll;
+    private final MachineRegistry machineRegistry;
     private final RouseClient client;
     private final Consumer<String> progress;
     private final long startedNs = System.nanoTime();
     private volatile long quietUntilNs = startedNs;
 
-    private Conductor(MachineShare share, Scenario scenario, Roll roll, Consumer<String> progress) throws IOException {
+    private Conductor(MachineShare share, Scenario scenario, MachineRegistry machineRegistry, Consumer<String> progress)
+            throws IOException {
         this.scenario = scenario;
-        this.roll = roll;
+        this.machineRegistry = machineRegistry;
         this.progress = progress;
         Path own = Credentials.clientFolder(share.credentials());
         client = new RouseClient(
@@ -75,9 +76,9 @@ final class Conductor {
                 .setReplicas(scenario.settings().replicas())
                 .setProtocol(protocol.name())
                 .build();
-        try (Roll roll = new Roll(share.hosts(), first, offsetUs);
+        try (MachineRegistry machineRegistry = new MachineRegistry(share.hosts(), first, offsetUs);
                 Threads threads = new Threads(loop -> new RunClock(loop, offsetUs))) {
-            Conductor conductor = new Conductor(share, scenario, roll, progress);
+            Conductor conductor = new Conductor(share, scenario, machineRegistry, progress);
             Cue.Stage end = Cue.Stage.FAILED;
             try {
                 conductor.start();
@@ -86,7 +87,7 @@ final class Conductor {
                 }
                 end = Cue.Stage.OVER;
             } finally {
-                roll.announce(end);
+                machineRegistry.announce(end);
                 Thread.sleep(FAREWELL_MS);
             }
         }
@@ -115,13 +116,13 @@ final class Conductor {
     }
 
     private void start() throws InterruptedException {
-        await(roll::unready, "machines have not started");
+        await(machineRegistry::unready, "machines have not started");
         say("every machine has started; applying the site");
         client.withPatience(START_PATIENCE).apply(scenario.siteFiles().files(), "the first version");
         say("the site is installed");
         await(this::unserved, "buildings have a cell that is not served");
         say("every cell is served; powering the devices on");
-        roll.announce(Cue.Stage.JOINING);
+        machineRegistry.announce(Cue.Stage.JOINING);
     }
 
     private List<String> unserved() {
@@ -146,8 +147,8 @@ final class Conductor {
 
     private void play(Threads threads, Recorder recorder, Protocol protocol) throws InterruptedException {
         Loop loop = threads.loop("play");
-        Cluster cluster =
-                new RemoteCluster(client.withPatience(RequestSender.PATIENCE), roll, threads.pool("asking", 8));
+        Cluster cluster = new RemoteCluster(
+                client.withPatience(RequestSender.PATIENCE), machineRegistry, threads.pool("asking", 8));
         Play play = new Play(
                 loop, scenario, cluster, recorder, Play.Label.of("run", protocol), step -> sayIfQuiet("" + step));
         try {

@@ -22,7 +22,7 @@ import org.rouse.simulation.play.Survey;
 import org.rouse.tuples.Tuple;
 
 /** A cluster on other machines, as a play needs it. Faults come from outside, so it can do none. */
-record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements Cluster {
+record RemoteCluster(RouseClient client, MachineRegistry machineRegistry, Executor waiting) implements Cluster {
     private static final long POLL_MS = 200;
 
     @Override
@@ -32,13 +32,15 @@ record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements
                         client.status().buildings().stream()
                                 .map(RemoteCluster::status)
                                 .toList(),
-                        roll.present().stream().mapToInt(Beat::getLockedDevices).sum()),
+                        machineRegistry.present().stream()
+                                .mapToInt(Beat::getLockedDevices)
+                                .sum()),
                 waiting);
     }
 
     @Override
     public void playStimuli(long zeroWallUs) {
-        roll.announceZero(zeroWallUs);
+        machineRegistry.announceZero(zeroWallUs);
     }
 
     @Override
@@ -68,8 +70,8 @@ record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements
 
     @Override
     public CompletableFuture<Void> stopHardware() {
-        roll.announce(Cue.Stage.STOPPING);
-        return roll.present().stream().allMatch(Beat::getStopped)
+        machineRegistry.announce(Cue.Stage.STOPPING);
+        return machineRegistry.present().stream().allMatch(Beat::getStopped)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(
                                 () -> {}, CompletableFuture.delayedExecutor(POLL_MS, TimeUnit.MILLISECONDS, waiting))

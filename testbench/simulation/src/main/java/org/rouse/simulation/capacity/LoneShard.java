@@ -19,7 +19,7 @@ import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.state.Heap;
+import org.rouse.shard.state.HeapLimits;
 
 /** A real shard that leads for good. Its log commits after a millisecond, and its messages take no time. */
 final class LoneShard implements ShardHost, Transport, Replica {
@@ -37,7 +37,7 @@ final class LoneShard implements ShardHost, Transport, Replica {
     private final String mailbox;
     private final BiConsumer<String, ToGateway> gateways;
     private final Map<String, Receiver> receivers = new HashMap<>();
-    private final Heap heap = Heap.of(Long.MAX_VALUE);
+    private final HeapLimits heapLimits = HeapLimits.of(Long.MAX_VALUE);
     private final Shard shard;
     private long index;
 
@@ -100,8 +100,8 @@ final class LoneShard implements ShardHost, Transport, Replica {
     }
 
     @Override
-    public Heap heap() {
-        return heap;
+    public HeapLimits heapLimits() {
+        return heapLimits;
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ToGateway;
@@ -48,7 +48,7 @@ public final class ShardBench {
         }
         this.scenario = scenario;
         clock = new VirtualClock(scenario.settings().start().toEpochMilli() * 1000);
-        BuildingPlan plan = Packing.plan(PlanCompiler.compile(scenario.site(), 1, List.of(), List.of(), List.of())
+        BuildingPlan plan = Compression.plan(PlanCompiler.compile(scenario.site(), 1, List.of(), List.of(), List.of())
                 .changedPlans()
                 .get(0));
         shard = new LoneShard(plan, clock, stopwatchNs, this::deliver);

@@ -18,12 +18,12 @@ final class RoomFaults {
     final List<Fault> faults = new ArrayList<>();
 
     private final Dice dice;
-    private final Happenings happenings;
+    private final RoomEvents roomEvents;
     private final List<String> watched;
 
-    RoomFaults(Dice dice, RoomSite site, Happenings happenings, RoomOperator operator) {
+    RoomFaults(Dice dice, RoomSite site, RoomEvents roomEvents, RoomOperator operator) {
         this.dice = dice;
-        this.happenings = happenings;
+        this.roomEvents = roomEvents;
         watched = Stream.concat(site.sensors.stream(), Stream.of(RoomSite.BUTTON))
                 .filter(device -> site.names(device) || device.equals(site.sensors.get(0)))
                 .toList();
@@ -33,7 +33,7 @@ final class RoomFaults {
                 this::jamSome,
                 () -> add(KILL, device()),
                 () -> add(WIPE, device()),
-                () -> operator.misdate(dice.between(1, 3), dice.pick(List.of(-90, 90, 86_400)), happenings.spell()),
+                () -> operator.misdate(dice.between(1, 3), dice.pick(List.of(-90, 90, 86_400)), roomEvents.spell()),
                 this::loseADevice,
                 () -> add(
                         dice.pick(List.of(KILL, PAUSE, ISOLATE, JAM)), new Fault.Gateway(dice.pick(RoomSite.GATEWAYS))),
@@ -41,9 +41,9 @@ final class RoomFaults {
                         dice.pick(List.of(KILL, KILL, PAUSE, ISOLATE, CUT)),
                         new Fault.Leader(dice.pick(site.buildings))),
                 () -> add(dice.pick(List.of(KILL, KILL, PAUSE)), new Fault.AllCoordinators()),
-                () -> operator.pause(dice.pick(site.buildings), happenings.spell()),
-                () -> operator.edit(dice.chance(0.5) ? dice.pick(site.rules).name() : null, happenings.spell()),
-                () -> operator.disable(dice.pick(site.rules).name(), happenings.spell()));
+                () -> operator.pause(dice.pick(site.buildings), roomEvents.spell()),
+                () -> operator.edit(dice.chance(0.5) ? dice.pick(site.rules).name() : null, roomEvents.spell()),
+                () -> operator.disable(dice.pick(site.rules).name(), roomEvents.spell()));
         dice.pick(kinds, dice.pick(List.of(0, 1, 1, 1, 1, 2, 2, 2, 3, 4))).forEach(Runnable::run);
     }
 
@@ -57,7 +57,7 @@ final class RoomFaults {
 
     /** It dies with whatever it showed, and is never replaced. */
     private void loseADevice() {
-        faults.add(new Fault(new Fault.At(happenings.spell().start()), KILL, device(), null));
+        faults.add(new Fault(new Fault.At(roomEvents.spell().start()), KILL, device(), null));
     }
 
     private Fault.Target device() {
@@ -65,7 +65,7 @@ final class RoomFaults {
     }
 
     private void add(Fault.Action action, Fault.Target target) {
-        Happenings.Spell spell = happenings.spell();
+        RoomEvents.Spell spell = roomEvents.spell();
         faults.add(new Fault(new Fault.At(spell.start()), action, target, spell.length()));
     }
 }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.mending.Repairs;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.ShardReply;
@@ -45,7 +45,7 @@ final class RoomOperator {
         chores.forEach(chore -> chore.accept(campus));
     }
 
-    void pause(String building, Happenings.Spell spell) {
+    void pause(String building, RoomEvents.Spell spell) {
         List<String> buildings = List.of(building);
         at(spell.start(), campus -> {
             campus.note(BUILDING, building, "pause", true);
@@ -57,7 +57,7 @@ final class RoomOperator {
     }
 
     /** Sets a coordinator's date wrong, for good. */
-    void misdate(int coordinator, int byS, Happenings.Spell spell) {
+    void misdate(int coordinator, int byS, RoomEvents.Spell spell) {
         String name = Play.coordinator(coordinator);
         at(spell.start(), campus -> {
             campus.note(COORDINATOR, name, "clock-jump", true);
@@ -66,7 +66,7 @@ final class RoomOperator {
     }
 
     /** With no rule to change, it adds one that never matches. */
-    void edit(@Nullable String rule, Happenings.Spell spell) {
+    void edit(@Nullable String rule, RoomEvents.Spell spell) {
         Map<String, Integer> editions = new HashMap<>();
         if (rule != null) {
             editions.put(rule, 1);
@@ -80,7 +80,7 @@ final class RoomOperator {
         });
     }
 
-    void disable(String rule, Happenings.Spell spell) {
+    void disable(String rule, RoomEvents.Spell spell) {
         Site loaded = SiteLoader.load(site.files(Map.of(), ""));
         String building = loaded.rules().stream()
                 .filter(one -> one.name().equals(rule))
@@ -121,9 +121,10 @@ final class RoomOperator {
         return reply;
     }
 
-    private <T> CompletableFuture<T> repair(SimulatedCampus campus, Function<Repairs, CompletableFuture<T>> order) {
+    private <T> CompletableFuture<T> repair(
+            SimulatedCampus campus, Function<RecoveryOrders, CompletableFuture<T>> order) {
         return campus.node(Play.coordinator(1 + asked++ % COORDINATORS))
-                .map(node -> order.apply(new Repairs(node)))
+                .map(node -> order.apply(new RecoveryOrders(node)))
                 .orElseGet(CompletableFuture::new);
     }
 

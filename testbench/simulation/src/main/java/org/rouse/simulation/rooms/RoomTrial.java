@@ -33,20 +33,20 @@ public final class RoomTrial {
     public RoomTrial(long seed) {
         Dice dice = new Dice(seed);
         RoomSite site = new RoomSite(dice.split());
-        Happenings happenings = new Happenings(dice.split(), site);
+        RoomEvents roomEvents = new RoomEvents(dice.split(), site);
         operator = new RoomOperator(site);
-        List<Fault> faults = new RoomFaults(dice.split(), site, happenings, operator).faults;
+        List<Fault> faults = new RoomFaults(dice.split(), site, roomEvents, operator).faults;
         // A sensor that has gone unanswered for long tries only every few minutes, so a client calls it.
         site.sensors.forEach(
-                sensor -> happenings.request(happenings.end().plus(CALLED_AFTER), "rd " + sensor + " (\"v\", _)"));
+                sensor -> roomEvents.request(roomEvents.end().plus(CALLED_AFTER), "rd " + sensor + " (\"v\", _)"));
         SiteFiles files = site.files(Map.of(), "");
         scenario = new Scenario(
                 files,
                 SiteLoader.load(files),
-                Settings.of(seed, Duration.ZERO, happenings.end().plus(CALM)).withFaults(faults),
+                Settings.of(seed, Duration.ZERO, roomEvents.end().plus(CALM)).withFaults(faults),
                 site.links,
-                happenings.stimuli,
-                happenings.requests.stream()
+                roomEvents.stimuli,
+                roomEvents.requests.stream()
                         .sorted(comparingLong(Request::atUs))
                         .toList());
     }

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Scenario;
@@ -64,7 +64,7 @@ final class Contention {
     private final String rules;
     private final Site site;
     private final Settings settings;
-    private final Sizes sizes;
+    private final LogSizes logSizes;
 
     Contention(long seed) {
         Dice dice = new Dice(seed);
@@ -84,22 +84,22 @@ final class Contention {
                         dice.chance(0.25)
                                 ? new Settings.Wire(Duration.ofMillis(dice.pick(List.of(2, 10, 30))), 0)
                                 : Settings.Wire.PERFECT);
-        sizes = dice.chance(0.3) ? new Sizes(2_048, 4_000, 2_000, 4_096) : Sizes.DEFAULT;
+        logSizes = dice.chance(0.3) ? new LogSizes(2_048, 4_000, 2_000, 4_096) : LogSizes.DEFAULT;
     }
 
     List<String> buildings() {
         return buildings;
     }
 
-    Sizes sizes() {
-        return sizes;
+    LogSizes logSizes() {
+        return logSizes;
     }
 
     SiteFiles edited() {
         return files(rules + IDLE_RULE);
     }
 
-    /** See {@link Ambush#roomChangesUs}. */
+    /** See {@link TargetedFaults#roomChangesUs}. */
     Scenario scenario(long roomChangesUs) {
         List<Stimulus> drawn = new ArrayList<>(contenders.stimuli());
         for (String building : roomChangesUs > 0 ? buildings : List.<String>of()) {

@@ -22,7 +22,7 @@ import org.rouse.simulation.soak.Soak;
 import org.rouse.verification.checks.Check;
 import org.rouse.verification.history.History;
 
-/** Plays a seed's {@link Contention} once in peace, and then once for each {@link Ambush} that its messages allow. */
+/** Plays a seed's {@link Contention} once in peace, and then once for each {@link TargetedFaults} that its messages allow. */
 public final class FaultSearch {
     /** These rest on the record's account of outages, which has no words for faults that are aimed at some messages alone. */
     private static final Set<Check> NOT_JUDGED = EnumSet.of(
@@ -30,9 +30,9 @@ public final class FaultSearch {
 
     private final long seed;
     private final Contention workload;
-    private final List<Ambush> ambushes = new ArrayList<>(List.of(Ambush.NONE));
+    private final List<TargetedFaults> ambushes = new ArrayList<>(List.of(TargetedFaults.NONE));
 
-    /** See {@link Ambushes}. */
+    /** See {@link FaultTargeter}. */
     public enum Mode {
         DEPOSED,
         STORM,
@@ -47,9 +47,9 @@ public final class FaultSearch {
     private FaultSearch(Mode mode, long seed) {
         this.seed = seed;
         workload = new Contention(seed);
-        Saboteur idle = new Saboteur(workload, Ambush.NONE, line -> {});
+        FaultInjector idle = new FaultInjector(workload, TargetedFaults.NONE, line -> {});
         play(workload.scenario(0), idle);
-        Ambushes possible = new Ambushes(idle.seen());
+        FaultTargeter possible = new FaultTargeter(idle.seen());
         ambushes.addAll(
                 switch (mode) {
                     case DEPOSED -> possible.depositions();
@@ -90,13 +90,13 @@ public final class FaultSearch {
         return new Soak.Verdict(seed, failures, commits, aborts, faults);
     }
 
-    private Soak.Verdict judge(Ambush ambush, @Nullable Path out, Consumer<String> trace) {
-        Scenario scenario = workload.scenario(ambush.roomChangesUs());
+    private Soak.Verdict judge(TargetedFaults targetedFaults, @Nullable Path out, Consumer<String> trace) {
+        Scenario scenario = workload.scenario(targetedFaults.roomChangesUs());
         if (out != null) {
             ScenarioFolder.write(scenario, ScenarioFolder.inRecord(out));
         }
         return Soak.caught(seed, () -> {
-            RunRecord record = play(scenario, new Saboteur(workload, ambush, trace));
+            RunRecord record = play(scenario, new FaultInjector(workload, targetedFaults, trace));
             if (out != null) {
                 RecordFolder.write(record, out);
             }
@@ -110,13 +110,13 @@ public final class FaultSearch {
         });
     }
 
-    private RunRecord play(Scenario scenario, Saboteur saboteur) {
+    private RunRecord play(Scenario scenario, FaultInjector faultInjector) {
         return Simulation.run(
                 scenario,
                 Protocol.WAKE_AWARE,
-                new Simulation.Economy(workload.sizes(), true),
+                new Simulation.Economy(workload.logSizes(), true),
                 progress -> {},
-                saboteur::begin);
+                faultInjector::begin);
     }
 
     /** Each token is in one bag at the end, and each counter shows its commits. */

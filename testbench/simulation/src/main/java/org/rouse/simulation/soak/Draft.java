@@ -3,19 +3,19 @@ package org.rouse.simulation.soak;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.scenario.generation.Dice;
-import org.rouse.simulation.soak.Premises.Spot;
+import org.rouse.simulation.soak.RandomSite.Spot;
 import org.rouse.site.Point.Role;
 
-/** The lines of one rule or request as {@link Phrases} write them, and the variables that they have bound. */
+/** The lines of one rule or request as {@link LineGenerator} write them, and the variables that they have bound. */
 final class Draft {
     final Dice dice;
-    final Premises premises;
+    final RandomSite randomSite;
     private final List<String> lines = new ArrayList<>();
     private final List<String> variables = new ArrayList<>();
 
-    Draft(Dice dice, Premises premises) {
+    Draft(Dice dice, RandomSite randomSite) {
         this.dice = dice;
-        this.premises = premises;
+        this.randomSite = randomSite;
     }
 
     void add(String... more) {
@@ -30,12 +30,12 @@ final class Draft {
     }
 
     Spot spot(Role... roles) {
-        return dice.pick(premises.spots(roles));
+        return dice.pick(randomSite.spots(roles));
     }
 
     /** That bag of any building. */
     String store(String bag) {
-        return dice.pick(premises.buildings()) + "/" + bag;
+        return dice.pick(randomSite.buildings()) + "/" + bag;
     }
 
     /** A new variable, which the caller must bind to a number in its next line. */

@@ -18,15 +18,15 @@ import org.rouse.scenario.generation.Dice;
 /** Draws the faults that a scenario file can name. Each seed tries some of the kinds, so that none drowns the rest. */
 final class FaultPlan {
     private final Dice dice;
-    private final Premises premises;
+    private final RandomSite randomSite;
     private final List<Rule> rules;
     private final Moments moments;
     private final Victims victims;
     private final List<Fault> faults = new ArrayList<>();
 
-    FaultPlan(Premises premises, List<Rule> rules, Moments moments, Victims victims) {
+    FaultPlan(RandomSite randomSite, List<Rule> rules, Moments moments, Victims victims) {
         this.dice = moments.dice();
-        this.premises = premises;
+        this.randomSite = randomSite;
         this.rules = rules;
         this.moments = moments;
         this.victims = victims;
@@ -51,7 +51,7 @@ final class FaultPlan {
                 () -> add(WIPE, devices()),
                 () -> add(JAM, devices()),
                 () -> add(
-                        premises.wordy
+                        randomSite.wordy
                                 ? dice.pick(List.of(OVERRIDE, Fault.Action.FAULT, Fault.Action.LOW_BATTERY))
                                 : OVERRIDE,
                         devices()));
@@ -61,8 +61,8 @@ final class FaultPlan {
                 kind.run();
             }
         }
-        if (premises.lastGatewayIsBackedUp() && dice.chance(0.15)) {
-            String last = premises.gateways().get(premises.gateways().size() - 1);
+        if (randomSite.lastGatewayIsBackedUp() && dice.chance(0.15)) {
+            String last = randomSite.gateways().get(randomSite.gateways().size() - 1);
             faults.add(new Fault(new Fault.At(moments.spell().start()), KILL, new Fault.Gateway(last), null));
         }
         return faults;
@@ -89,7 +89,7 @@ final class FaultPlan {
     }
 
     private Fault.Target coordinator() {
-        String building = dice.pick(premises.buildings());
+        String building = dice.pick(randomSite.buildings());
         return switch (victims.anyMayStop() ? dice.between(0, 4) : 0) {
             case 0 -> new Fault.Coordinator(dice.pick(victims.stoppable()));
             case 1 -> new Fault.Follower(building);
@@ -98,11 +98,11 @@ final class FaultPlan {
     }
 
     private Fault.Target gateway() {
-        return new Fault.Gateway(dice.pick(premises.gateways()));
+        return new Fault.Gateway(dice.pick(randomSite.gateways()));
     }
 
     private Fault.Target devices() {
         return new Fault.Devices(
-                dice.chance(0.2) ? dice.pick(premises.buildings()) + "/*" : dice.pick(premises.devices()));
+                dice.chance(0.2) ? dice.pick(randomSite.buildings()) + "/*" : dice.pick(randomSite.devices()));
     }
 }

@@ -17,7 +17,7 @@ import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.StoreBag;
-import org.rouse.tuples.BatteryRation;
+import org.rouse.tuples.BatteryBudget;
 
 /** What is demanded once the faults are over, beyond the promises that hold at all times. */
 final class Recovery {
@@ -112,7 +112,7 @@ final class Recovery {
     /** It was turned away for a battery on which the table would allow another round. */
     static boolean heldBack(Attempt attempt, List<Energy> meters) {
         return "budget".equals(attempt.reason())
-                && !shows(meters, attempt.bag(), meter -> hasSpent(meter, BatteryRation.WASTE_AN_HOUR));
+                && !shows(meters, attempt.bag(), meter -> hasSpent(meter, BatteryBudget.WASTE_AN_HOUR));
     }
 
     private static boolean shows(List<Energy> meters, @Nullable String device, Predicate<Energy> state) {
@@ -128,7 +128,7 @@ final class Recovery {
     /** Only transactions can use up a ration. Boots and outages are no excuse. */
     static boolean isSpent(Energy energy) {
         return energy.extraUc() - energy.unavoidableUc() + energy.earlierUc()
-                > BatteryRation.SPENT * energy.allowanceUcADay();
+                > BatteryBudget.SPENT * energy.allowanceUcADay();
     }
 
     private static boolean hasSpent(Energy energy, double days) {

@@ -21,7 +21,7 @@ import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
-import org.rouse.tuples.BatteryRation;
+import org.rouse.tuples.BatteryBudget;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.room.Expected;
@@ -106,7 +106,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
                         .collect(Collectors.toMap(Energy::device, meter -> meter, BinaryOperator.maxBy(BY_TIME)))
                         .values()
                         .stream()
-                        .anyMatch(meter -> level(history, meter, changedUs) >= BatteryRation.SLOWED);
+                        .anyMatch(meter -> level(history, meter, changedUs) >= BatteryBudget.SLOWED);
     }
 
     /** Each lock since the meter was read is taken to have cost what those before did. */
@@ -119,7 +119,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
                 locksUs.stream().filter(takenUs -> takenUs <= meter.atUs()).count();
         double spentDays = (meter.extraUc() - meter.unavoidableUc()) / meter.allowanceUcADay();
         return spentDays * locksUs.size() / Math.max(1, metered)
-                - BatteryRation.FALL * (double) atUs / (double) Times.micros(Duration.ofDays(1));
+                - BatteryBudget.FALL * (double) atUs / (double) Times.micros(Duration.ofDays(1));
     }
 
     /** A later reading stands in for an earlier one. Each event needs its own firing. */

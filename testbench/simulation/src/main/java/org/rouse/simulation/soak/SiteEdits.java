@@ -25,7 +25,7 @@ final class SiteEdits {
     private static final String SPARE_POINT = ",%sspare,sensor,number,0,9,,,";
 
     private final Dice dice;
-    private final Premises premises;
+    private final RandomSite randomSite;
     private final String rules;
     private final List<Edit> edits = new ArrayList<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
@@ -39,9 +39,9 @@ final class SiteEdits {
 
     private record Edit(Duration start, Runnable kind) {}
 
-    SiteEdits(Dice dice, Premises premises, String rules, Moments moments) {
+    SiteEdits(Dice dice, RandomSite randomSite, String rules, Moments moments) {
         this.dice = dice;
-        this.premises = premises;
+        this.randomSite = randomSite;
         this.rules = rules;
         List<Runnable> kinds = List.of(
                 this::changeRules,
@@ -71,7 +71,7 @@ final class SiteEdits {
 
     /** The scenario's own rules must keep their matches. */
     private void changeRules() {
-        moreRules = Rulebook.write(dice, premises, "edit", dice.between(0, 2))
+        moreRules = RuleGenerator.write(dice, randomSite, "edit", dice.between(0, 2))
                 // The battery check knows of the overdraft only from the scenario's own rules.
                 .replace("priority safety", "priority normal");
         apply(this::next);
@@ -83,7 +83,7 @@ final class SiteEdits {
 
     /** The device gets the site's points in an order of its own. */
     private void reinstall() {
-        String device = dice.pick(premises.devices());
+        String device = dice.pick(randomSite.devices());
         campus.note(DEVICE, device, "wipe", true);
         install(device);
         campus.note(DEVICE, device, "wipe", false);
@@ -93,7 +93,7 @@ final class SiteEdits {
     /** The site and the device differ for a while, since either may be changed first. */
     private void addOrRemovePoint() {
         String device = sparePoints.isEmpty() || dice.chance(0.5)
-                ? dice.pick(premises.devices())
+                ? dice.pick(randomSite.devices())
                 : sparePoints.get(0).split(",", 2)[0];
         if (!sparePoints.removeIf(row -> row.startsWith(device + ","))) {
             sparePoints.add(device + SPARE_POINT.formatted(dice.pick(List.of("a-", "m-", "z-"))));
@@ -114,7 +114,8 @@ final class SiteEdits {
 
     /** One that is never installed. */
     private void addAndRemoveDevice() {
-        spareDevices.add(dice.pick(premises.buildings()) + "/a-spare," + dice.pick(premises.gateways()) + ",5,yes,6,,");
+        spareDevices.add(
+                dice.pick(randomSite.buildings()) + "/a-spare," + dice.pick(randomSite.gateways()) + ",5,yes,6,,");
         apply(() -> {
             spareDevices.clear();
             apply(this::next);
@@ -159,7 +160,7 @@ final class SiteEdits {
 
     private SiteFiles files() {
         SortedMap<String, String> files =
-                new TreeMap<>(premises.files(rules + "\n" + moreRules).files());
+                new TreeMap<>(randomSite.files(rules + "\n" + moreRules).files());
         files.compute(SiteFiles.DEVICES, (name, table) -> shuffled(requireNonNull(table), spareDevices));
         files.compute(SiteFiles.POINTS, (name, table) -> shuffled(requireNonNull(table), sparePoints));
         return new SiteFiles(files);

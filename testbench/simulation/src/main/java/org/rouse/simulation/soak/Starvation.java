@@ -17,7 +17,7 @@ final class Starvation {
     private final int untilMs;
 
     /** It has dice of its own, so that the other seeds mean what they did without it. */
-    Starvation(long seed, Premises premises, Victims victims, int spanMs) {
+    Starvation(long seed, RandomSite randomSite, Victims victims, int spanMs) {
         Dice dice = new Dice(~seed);
         cores = dice.pick(CORES);
         fromMs = dice.between(0, spanMs - 1);
@@ -25,7 +25,7 @@ final class Starvation {
         if (seed % ONE_SEED_IN == 0) {
             dice.pick(victims.stoppable(), dice.pick(List.of(0, 1, 5, 5)))
                     .forEach(number -> nodes.add(Play.coordinator(number)));
-            nodes.addAll(dice.pick(premises.gateways(), dice.between(nodes.isEmpty() ? 1 : 0, 2)));
+            nodes.addAll(dice.pick(randomSite.gateways(), dice.between(nodes.isEmpty() ? 1 : 0, 2)));
         }
     }
 

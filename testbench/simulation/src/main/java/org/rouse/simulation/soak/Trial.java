@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.RunRecord;
-import org.rouse.replication.Sizes;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Scenario;
@@ -20,28 +20,28 @@ import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
 /** All that one seed picks: some seconds of traffic and faults, and then a calm in which every device is probed. */
-record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<SimulatedCampus> mischief) {
-    private static final List<Sizes> SIZES =
-            List.of(Sizes.DEFAULT, new Sizes(2_048, 4_000, 2_000, 4_096), new Sizes(4_096, 16_000, 2_000, 16_384));
+record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<SimulatedCampus> mischief) {
+    private static final List<LogSizes> SIZES = List.of(
+            LogSizes.DEFAULT, new LogSizes(2_048, 4_000, 2_000, 4_096), new LogSizes(4_096, 16_000, 2_000, 16_384));
 
     /** A longer calm changes nothing that happens before the shorter one would have ended. */
     static Trial of(long seed, Duration calm) {
         Dice dice = new Dice(seed);
-        Premises premises = new Premises(dice.split(), seed % 3 == 0);
-        String rules = Rulebook.write(dice.split(), premises, "r", dice.between(1, 5));
-        SiteFiles files = premises.files(rules);
+        RandomSite randomSite = new RandomSite(dice.split(), seed % 3 == 0);
+        String rules = RuleGenerator.write(dice.split(), randomSite, "r", dice.between(1, 5));
+        SiteFiles files = randomSite.files(rules);
         Site site = SiteLoader.load(files);
         int spanMs = dice.pick(List.of(3_000, 6_000, 12_000));
-        List<Stimulus> stimuli = Goings.stimuli(dice.split(), premises, spanMs);
-        List<Request> requests = new ArrayList<>(Goings.requests(dice.split(), premises, spanMs));
+        List<Stimulus> stimuli = SoakTraffic.stimuli(dice.split(), randomSite, spanMs);
+        List<Request> requests = new ArrayList<>(SoakTraffic.requests(dice.split(), randomSite, spanMs));
 
         int replicas = dice.chance(0.3) ? 5 : 3;
         int coordinators = replicas + (dice.chance(0.15) ? 1 : 0);
         Victims victims = Victims.draw(dice, coordinators, replicas);
         Moments moments = new Moments(dice.split(), stimuli, spanMs);
-        List<Fault> faults = new FaultPlan(premises, site.rules(), moments, victims).draw();
-        Mischief mischief = new Mischief(dice.split(), premises, rules, moments, victims);
-        Upkeep upkeep = new Upkeep(dice.split(), moments, victims);
+        List<Fault> faults = new FaultPlan(randomSite, site.rules(), moments, victims).draw();
+        ExtraFaults mischief = new ExtraFaults(dice.split(), randomSite, rules, moments, victims);
+        OperatorActions operatorActions = new OperatorActions(dice.split(), moments, victims);
         Duration healed = moments.lastEnd();
         requests.addAll(Recovery.probes(site, healed, calm));
         Settings settings = Settings.of(seed, Duration.ofMillis(dice.between(0, spanMs / 2)), healed.plus(calm))
@@ -50,17 +50,17 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
                 .withWire(wire(dice.split()))
                 .withFaults(faults);
         return new Trial(
-                new Scenario(files, site, settings, premises.links(), stimuli, requests),
+                new Scenario(files, site, settings, randomSite.links(), stimuli, requests),
                 dice.chance(0.2) ? Protocol.TEXTBOOK : Protocol.WAKE_AWARE,
                 dice.pick(SIZES),
                 ((Consumer<SimulatedCampus>) mischief::begin)
-                        .andThen(upkeep::begin)
-                        .andThen(new Starvation(seed, premises, victims, spanMs)::begin));
+                        .andThen(operatorActions::begin)
+                        .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin));
     }
 
     /** Only once, as the mischief draws while it goes. */
     RunRecord play() {
-        return Simulation.run(scenario, protocol, new Simulation.Economy(sizes, true), progress -> {}, mischief);
+        return Simulation.run(scenario, protocol, new Simulation.Economy(logSizes, true), progress -> {}, mischief);
     }
 
     private static Settings.Wire wire(Dice dice) {

@@ -10,7 +10,7 @@ import org.rouse.scenario.generation.Dice;
  *
  * <ul>
  *   <li>any may stop, and one is {@code fragile}: it may lose its disk at any time;
- *   <li>any may stop, none is fragile, and {@link Upkeep} takes the disk of each in turn once the last has rejoined;
+ *   <li>any may stop, none is fragile, and {@link OperatorActions} takes the disk of each in turn once the last has rejoined;
  *   <li>only a minority is ever touched, and all of those are fragile.
  * </ul>
  */

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.rouse.gateway.scheduler.Knob;
 import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.scheduler.Tuning.Column;
+import org.rouse.gateway.scheduler.TuningParameter;
 import org.rouse.scenario.Scenario;
 
 /**
@@ -29,7 +29,7 @@ public final class Tuner {
 
     private static final int TRIALS_A_ROUND = 12;
 
-    private record Constant(Knob knob, Column column) {}
+    private record Constant(TuningParameter knob, Column column) {}
 
     private Tuner() {}
 
@@ -61,7 +61,7 @@ public final class Tuner {
         for (Column column : courses.contains(Course.BURSTS)
                 ? List.of(Column.BURSTY)
                 : List.of(Column.CALM, Column.CROWDED, Column.FAR)) {
-            Arrays.stream(Knob.values()).forEach(knob -> constants.add(new Constant(knob, column)));
+            Arrays.stream(TuningParameter.values()).forEach(knob -> constants.add(new Constant(knob, column)));
         }
         Tuning tuning = start;
         for (int round = 1; round <= rounds; round++) {

@@ -51,7 +51,7 @@ class WastedVotesTest {
     })
     void aRuleThatARivalKeptSendingToItsElseIsServedOnceTheRivalStops(
             String counter, String arm, Priority rival, int everyMs) {
-        turnstile(counter, arm, "");
+        creditGate(counter, arm, "");
         for (long atMs = 1_000; atMs < 39_000; atMs += everyMs) {
             String lines = "get COUNTER (\"count\", ?n); put COUNTER (\"count\", ?n + 1)";
             stage.request(atMs, "k" + atMs, rival, lines.replace("COUNTER", counter));
@@ -68,7 +68,7 @@ class WastedVotesTest {
     @Test
     void anIfOnAnotherBuildingsCounterThatIsAlwaysFalseNeitherDrainsTheArmNorHoldsUpTheElse() {
         // An alarm keeps the rule at home in a.
-        turnstile("b/leavers", "a/arm", "alarm \"somebody has left\"");
+        creditGate("b/leavers", "a/arm", "alarm \"somebody has left\"");
         LongStream.rangeClosed(1, 150).forEach(press -> stage.sample(1_000 * press, "a/stile", 2 * press + 1, ""));
         Played played = stage.play(155);
 
@@ -148,7 +148,7 @@ class WastedVotesTest {
         assertThat(stage.play(4).commits("follow")).anyMatch(commit -> commit.decidedUs() < 3_000_000);
     }
 
-    private void turnstile(String counter, String arm, String moreLines) {
+    private void creditGate(String counter, String arm, String moreLines) {
         stage.allowanceUa(100)
                 .device("a/stile", "event", "")
                 .actuators("b/spare")

@@ -70,14 +70,15 @@ final class ValidAtDecision {
 
     /** Plays the bag forward a line at a time, so that a {@code none} sees what earlier lines of its own did. */
     private void absences() {
-        Shelf shelf = new Shelf(bag);
+        ReplayedBag replayedBag = new ReplayedBag(bag);
         for (BagHistory.Use use : bag.uses()) {
             if (use.op().verb() != RecordedOp.Verb.NONE) {
-                shelf.apply(use.op());
+                replayedBag.apply(use.op());
                 continue;
             }
             Commit commit = use.commit();
-            shelf.lives(history.pattern(use.op()))
+            replayedBag
+                    .lives(history.pattern(use.op()))
                     .filter(life -> isOwnOrSurely(life.putter(), commit, true))
                     .filter(life -> isOwnOrSurely(life.remover(), commit, false))
                     .findFirst()

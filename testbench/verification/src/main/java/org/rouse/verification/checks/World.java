@@ -44,7 +44,7 @@ final class World implements Bags {
     private record Expiry(long atUs, String device, long id) {}
 
     private final History history;
-    private final Map<String, Shelf> shelves = new HashMap<>();
+    private final Map<String, ReplayedBag> shardBags = new HashMap<>();
     private final PriorityQueue<Expiry> expiries = new PriorityQueue<>(comparingLong(Expiry::atUs));
     private List<Tuple> clock;
 
@@ -55,7 +55,7 @@ final class World implements Bags {
             for (Line line : rule.lines()) {
                 BagHistory bag = line.bag() == null ? null : history.bag(line.bag());
                 if (bag != null && !isOnlyCommanded(bag, line)) {
-                    shelves.computeIfAbsent(bag.name(), name -> new Shelf(bag));
+                    shardBags.computeIfAbsent(bag.name(), name -> new ReplayedBag(bag));
                 }
             }
         }
@@ -63,9 +63,9 @@ final class World implements Bags {
 
     @Override
     public Iterator<Entry> find(String bag, Pattern pattern) {
-        Shelf shelf = shelves.get(bag);
-        if (shelf != null) {
-            return shelf.find(pattern);
+        ReplayedBag replayedBag = shardBags.get(bag);
+        if (replayedBag != null) {
+            return replayedBag.find(pattern);
         }
         return IntStream.range(0, clock.size())
                 .mapToObj(index -> new Entry(index, clock.get(index)))
@@ -88,22 +88,22 @@ final class World implements Bags {
         }
         Tuple tuple = put.entry().tuple();
         Point point = device.spec().point(DeviceHistory.point(tuple));
-        Shelf shelf = shelves.get(put.bag());
+        ReplayedBag replayedBag = shardBags.get(put.bag());
         return point != null
                 && tuple.size() == 2
                 && point.objectionTo(tuple.get(1)) == null
-                && (shelf == null ? 0 : shelf.at(point.name()).size()) + Limits.DEVICE_LINES <= SLOT_TUPLES;
+                && (replayedBag == null ? 0 : replayedBag.at(point.name()).size()) + Limits.DEVICE_LINES <= SLOT_TUPLES;
     }
 
     List<Change> apply(Commit commit) {
         List<Change> changes = new ArrayList<>();
         for (RecordedOp op : commit.ops()) {
-            Shelf shelf = op.writes() && op.claim() == null ? shelves.get(op.bag()) : null;
-            if (shelf != null) {
+            ReplayedBag replayedBag = op.writes() && op.claim() == null ? shardBags.get(op.bag()) : null;
+            if (replayedBag != null) {
                 Life life = requireNonNull(history.bag(op.bag())).life(op);
                 // A tuple that is put and taken in one transaction sets off nothing.
                 boolean lasts = life == null || !Objects.equals(life.putter(), life.remover());
-                List<Tuple> removed = shelf.apply(op);
+                List<Tuple> removed = replayedBag.apply(op);
                 List<Tuple> added = op.verb() == RecordedOp.Verb.PUT ? List.of(requireNonNull(op.tuple())) : List.of();
                 boolean local = life != null && Names.building(op.bag()).equals(commit.home());
                 changes.add(new Change(op.bag(), removed, added, lasts && local));
@@ -113,17 +113,17 @@ final class World implements Bags {
     }
 
     List<Change> apply(DeviceLine line) {
-        Shelf shelf = shelves.get(line.device());
-        if (shelf == null) {
+        ReplayedBag replayedBag = shardBags.get(line.device());
+        if (replayedBag == null) {
             return List.of();
         }
         DeviceHistory device = requireNonNull(history.device(line.device()));
         return switch (line.event()) {
-            case PUBLISH -> publish(shelf, device, line);
-            case EXPIRE -> List.of(new Change(line.device(), shelf.remove(line.id()), List.of(), false));
-            case OFF, WIPE -> dropEvents(shelf, device, line.event() == DeviceLine.Event.WIPE);
+            case PUBLISH -> publish(replayedBag, device, line);
+            case EXPIRE -> List.of(new Change(line.device(), replayedBag.remove(line.id()), List.of(), false));
+            case OFF, WIPE -> dropEvents(replayedBag, device, line.event() == DeviceLine.Event.WIPE);
             case RESTORE ->
-                Mismatches.hadCauseToJoin(history, device, line) ? dropEvents(shelf, device, true) : List.of();
+                Mismatches.hadCauseToJoin(history, device, line) ? dropEvents(replayedBag, device, true) : List.of();
             default -> List.of();
         };
     }
@@ -133,7 +133,7 @@ final class World implements Bags {
         List<Change> changes = new ArrayList<>();
         while (!expiries.isEmpty() && expiries.element().atUs() <= nowUs) {
             Expiry due = expiries.remove();
-            List<Tuple> removed = requireNonNull(shelves.get(due.device())).remove(due.id());
+            List<Tuple> removed = requireNonNull(shardBags.get(due.device())).remove(due.id());
             if (!removed.isEmpty()) {
                 changes.add(new Change(due.device(), removed, List.of(), false));
             }
@@ -155,22 +155,22 @@ final class World implements Bags {
                 && bag.device().spec().points().stream().noneMatch(point -> point.role() == Point.Role.SLOT);
     }
 
-    private List<Change> publish(Shelf shelf, DeviceHistory device, DeviceLine line) {
+    private List<Change> publish(ReplayedBag replayedBag, DeviceHistory device, DeviceLine line) {
         Point point = device.spec().point(DeviceHistory.point(line.tuple()));
         if (point != null && point.expiry() != null) {
             expiries.add(new Expiry(history.takenUs(line) + Times.micros(point.expiry()), line.device(), line.id()));
         }
         boolean isReading = point != null && point.role() == Point.Role.SENSOR;
         return List.of(
-                new Change(line.device(), shelf.publish(line), List.of(requireNonNull(line.tuple())), isReading));
+                new Change(line.device(), replayedBag.publish(line), List.of(requireNonNull(line.tuple())), isReading));
     }
 
     /** After a power cut nobody knows an event's age, so the shard may expire it at any time. */
-    private static List<Change> dropEvents(Shelf shelf, DeviceHistory device, boolean all) {
+    private static List<Change> dropEvents(ReplayedBag replayedBag, DeviceHistory device, boolean all) {
         List<Tuple> removed = new ArrayList<>();
         for (Point point : device.spec().points()) {
             if (point.role() == Point.Role.EVENT && (all || point.expiry() != null)) {
-                shelf.at(point.name()).forEach(entry -> removed.addAll(shelf.remove(entry.id())));
+                replayedBag.at(point.name()).forEach(entry -> removed.addAll(replayedBag.remove(entry.id())));
             }
         }
         return List.of(new Change(device.name(), removed, List.of(), false));

@@ -17,13 +17,13 @@ public final class GetCommand implements Callable<Integer> {
     private String pattern;
 
     @Mixin
-    private Sending sending;
+    private TransactionOptions transactionOptions;
 
     @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return sending.sendOne(output, "get", bag, pattern);
+        return transactionOptions.sendOne(output, "get", bag, pattern);
     }
 }

@@ -17,13 +17,13 @@ public final class PutCommand implements Callable<Integer> {
     private String tuple;
 
     @Mixin
-    private Sending sending;
+    private TransactionOptions transactionOptions;
 
     @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return sending.sendOne(output, "put", bag, tuple);
+        return transactionOptions.sendOne(output, "put", bag, tuple);
     }
 }

@@ -21,14 +21,14 @@ public final class TxnCommand implements Callable<Integer> {
     private List<String> lines = new ArrayList<>();
 
     @Mixin
-    private Sending sending;
+    private TransactionOptions transactionOptions;
 
     @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return sending.send(output, lines.isEmpty() ? typed() : String.join("\n", lines));
+        return transactionOptions.send(output, lines.isEmpty() ? typed() : String.join("\n", lines));
     }
 
     private String typed() throws IOException {

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.asking.Together;
+import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.rules.ClockFace;
@@ -180,7 +180,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
 
     static Map<String, List<Tuple>> readAll(Stream<String> names, Function<String, List<Tuple>> reader) {
         Map<String, List<Tuple>> contents = new HashMap<>();
-        Together.map(names.distinct().toList(), bag -> Map.entry(bag, reader.apply(bag)))
+        ParallelRequests.map(names.distinct().toList(), bag -> Map.entry(bag, reader.apply(bag)))
                 .forEach(read -> contents.put(read.getKey(), read.getValue()));
         return contents;
     }

@@ -8,8 +8,8 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.client.Waivers;
-import org.rouse.coordinator.Consent;
-import org.rouse.coordinator.plans.Disarming;
+import org.rouse.coordinator.EditWaivers;
+import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.site.ModbusLink;
@@ -38,11 +38,12 @@ final class HarmScreen {
         }
         long judged = base == 0 ? status.siteVersion() : base;
         Site inForce = SiteLoader.loadStored(SiteFiles.of(client.source(judged)));
-        List<PlanChange> changes = Upheaval.preview(inForce, site, client).changes();
-        Consent consent = new Consent(waivers.abandonsHolds(), waivers.disarm(), waivers.dropTuples());
+        List<PlanChange> changes = ChangeImpact.preview(inForce, site, client).changes();
+        EditWaivers editWaivers = new EditWaivers(waivers.abandonsHolds(), waivers.disarm(), waivers.dropTuples());
         List<String> harms = Stream.concat(
-                        Upheaval.disarmed(new Disarming(changes, consent), client).stream(),
-                        Upheaval.lost(new TupleLosses(changes, consent, status.clusterVersion()), client).stream())
+                        ChangeImpact.disarmed(new DisarmedRules(changes, editWaivers), client).stream(),
+                        ChangeImpact.lost(new TupleLosses(changes, editWaivers, status.clusterVersion()), client)
+                                .stream())
                 .toList();
         if (!harms.isEmpty()) {
             throw Exit.badInput(String.join("\n", harms));

@@ -45,7 +45,7 @@ final class OneBuildingOption {
         SiteFiles staged = StagedRules.of(inForce, version, files, only);
         Site after = SiteLoader.load(staged);
         List<String> others = Stream.concat(
-                        Upheaval.preview(before, after, client).changes().stream()
+                        ChangeImpact.preview(before, after, client).changes().stream()
                                 .map(change -> change.after().getBuilding()),
                         after.buildings().stream()
                                 .filter(name -> !before.residence(name).equals(after.residence(name))))

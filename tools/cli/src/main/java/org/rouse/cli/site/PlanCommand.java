@@ -15,7 +15,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
-import org.rouse.cli.asking.Together;
+import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
@@ -53,7 +53,7 @@ public final class PlanCommand implements Callable<Integer> {
     private record Plan(
             long base,
             SiteDifference difference,
-            Upheaval upheaval,
+            ChangeImpact changeImpact,
             Commissioning needSecrets,
             Forecast forecast,
             RadioOutlook radio,
@@ -64,7 +64,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Supplier<InForce> fetching = Together.meanwhile(this::inForce);
+        Supplier<InForce> fetching = ParallelRequests.meanwhile(this::inForce);
         SiteFiles written = SiteFiles.read(folder);
         Site whole = SiteLoader.load(written, ForkJoinPool.commonPool());
         whole.warnings().forEach(warning -> output.progress("warning: " + warning));
@@ -74,24 +74,24 @@ public final class PlanCommand implements Callable<Integer> {
         SiteFiles files = reach.edit(written, base, client).files();
         Site site = files.equals(written) ? whole : SiteLoader.load(files);
         Site inForce = fetching.get().site;
-        Supplier<RadioOutlook> radio = Together.meanwhile(() -> RadioOutlook.of(site, status, client));
-        Supplier<HeartbeatCost> heartbeats = Together.meanwhile(() -> HeartbeatCost.of(inForce, site));
-        Supplier<HoldOutlook> holds = Together.meanwhile(() -> HoldOutlook.of(site));
-        SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
+        Supplier<RadioOutlook> radio = ParallelRequests.meanwhile(() -> RadioOutlook.of(site, status, client));
+        Supplier<HeartbeatCost> heartbeats = ParallelRequests.meanwhile(() -> HeartbeatCost.of(inForce, site));
+        Supplier<HoldOutlook> holds = ParallelRequests.meanwhile(() -> HoldOutlook.of(site));
+        SiteChangePreview preview = inForce == null ? null : ChangeImpact.preview(inForce, site, client);
         SiteDifference difference =
                 SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
-        Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
+        ChangeImpact changeImpact = preview == null ? ChangeImpact.NONE : ChangeImpact.of(preview, status, client);
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : new Forecast.Before(
                         inForce,
                         preview.renames(),
-                        preview.disabledRules(Upheaval.disabled(status)),
+                        preview.disabledRules(ChangeImpact.disabled(status)),
                         Set.copyOf(preview.otherPoints()));
         Plan plan = new Plan(
                 base,
                 difference,
-                upheaval,
+                changeImpact,
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
                 radio.get(),
@@ -137,18 +137,22 @@ public final class PlanCommand implements Callable<Integer> {
             describe(lines, plan.noVote);
             return String.join("\n", lines);
         }
-        list(lines, "Renames", "device", plan.upheaval.renamed());
-        list(lines, "Takes no part until it is installed with its new points", "device", plan.upheaval.otherPoints());
-        list(lines, "Keeps its old settings until it is installed again", "device", plan.upheaval.otherSettings());
+        list(lines, "Renames", "device", plan.changeImpact.renamed());
+        list(
+                lines,
+                "Takes no part until it is installed with its new points",
+                "device",
+                plan.changeImpact.otherPoints());
+        list(lines, "Keeps its old settings until it is installed again", "device", plan.changeImpact.otherSettings());
         list(lines, "Cannot join until it is given keys ('rouse keys')", "device", plan.needSecrets.devices());
         list(lines, "Needs new credentials ('rouse init --site')", "gateway", plan.needSecrets.gateways());
-        list(lines, "Cannot be applied until these have ended", "hold", plan.upheaval.strandedHolds());
-        list(lines, "Cannot be applied while these stay pending", "part", plan.upheaval.pendingParts());
-        list(lines, "Cannot be applied until their events are taken", "point", plan.upheaval.lostEvents());
-        list(lines, "Cannot be applied while these are disabled", "rule", plan.upheaval.strandedOrders());
-        list(lines, "Cannot be applied without --disarm", "reason", plan.upheaval.disarmedRules());
-        list(lines, "Cannot be applied without --drop-tuples", "bag", plan.upheaval.lostTuples());
-        list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
+        list(lines, "Cannot be applied until these have ended", "hold", plan.changeImpact.strandedHolds());
+        list(lines, "Cannot be applied while these stay pending", "part", plan.changeImpact.pendingParts());
+        list(lines, "Cannot be applied until their events are taken", "point", plan.changeImpact.lostEvents());
+        list(lines, "Cannot be applied while these are disabled", "rule", plan.changeImpact.strandedOrders());
+        list(lines, "Cannot be applied without --disarm", "reason", plan.changeImpact.disarmedRules());
+        list(lines, "Cannot be applied without --drop-tuples", "bag", plan.changeImpact.lostTuples());
+        list(lines, "May strand holds where no leader answered", "building", plan.changeImpact.unknownHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
                 lines,

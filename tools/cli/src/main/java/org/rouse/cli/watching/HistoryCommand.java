@@ -74,7 +74,7 @@ public final class HistoryCommand implements Callable<Integer> {
         SiteTimes times = new SiteTimes(status.zone(), Instant.now());
         Instant from = times.since(since);
         Instant to = times.until(until, Instant.EPOCH);
-        Recollection recalled = new Recollection(
+        MergedHistory recalled = new MergedHistory(
                 status.buildingsWithHistory(),
                 limit,
                 (building, most, before) -> client.history(building, name, from, to, most, before));

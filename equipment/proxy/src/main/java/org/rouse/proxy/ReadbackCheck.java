@@ -1,0 +1,62 @@
+package org.rouse.proxy;
+
+import java.math.BigDecimal;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Value;
+
+/** How the readings of one actuator compare with its commands. Two that judge alike are equal. */
+public interface ReadbackCheck {
+    /** The rank of what no command gets past, such as a switch at the equipment. */
+    int ABOVE_ALL = 0;
+    /** The rank of a command that goes before no other writer's. */
+    int UNRANKED = Integer.MAX_VALUE;
+
+    /** The nearest value in the point's range. */
+    Value clamp(Value value);
+
+    /** What the port is written, and reads back, for a command at this level of hold. The base value's is zero. */
+    default Value target(Value value, int level) {
+        return clamp(value);
+    }
+
+    /** Where a command at this level stands among the output's writers. The smaller rank wins. */
+    default int rankOfLevel(int level) {
+        return UNRANKED;
+    }
+
+    /** The same of a target or a reading. */
+    default int rank(Value state) {
+        return UNRANKED;
+    }
+
+    /** What the port is written, and reads, for no command at all. Empty if the equipment keeps its last value. */
+    default Optional<Value> vacancy() {
+        return Optional.empty();
+    }
+
+    /** Whether the reading is that of this command, within the point's tolerance. */
+    boolean shows(Value reading, Value command);
+
+    /**
+     * Whether the equipment may have rounded the command to this reading. It is asked only of a reading that follows the write.
+     *
+     * @param moved whether the reading differs from the one before the write
+     */
+    boolean mayBeRounded(Value reading, Value command, boolean moved);
+
+    static Value within(Value value, @Nullable BigDecimal min, @Nullable BigDecimal max) {
+        if (!(value instanceof Value.Decimal decimal)) {
+            return value;
+        }
+        BigDecimal number = min == null ? decimal.number() : decimal.number().max(min);
+        return Value.of(max == null ? number : number.min(max));
+    }
+
+    /** Whether the reading is off by less than ten in the last place, and by no more than 2%. */
+    static boolean isRounding(BigDecimal read, BigDecimal commanded, BigDecimal lastPlace) {
+        BigDecimal error = read.subtract(commanded).abs();
+        return error.compareTo(lastPlace.multiply(BigDecimal.TEN)) < 0
+                && error.multiply(BigDecimal.valueOf(50)).compareTo(commanded.abs()) <= 0;
+    }
+}

@@ -1,0 +1,60 @@
+package org.rouse.messages;
+
+import com.google.protobuf.Message;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rouse.messages.proto.BacnetObjectSpec;
+import org.rouse.messages.proto.BacnetSpec;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.MqttFieldSpec;
+import org.rouse.messages.proto.MqttSpec;
+
+/** What is true of wired equipment, whichever protocol reaches it. */
+public final class WiredSpecs {
+    private WiredSpecs() {}
+
+    /** Whether the device's gateway keeps its locks and reaches it by wire, which may end at an MQTT broker. */
+    public static boolean isWired(DeviceSpec device) {
+        return device.hasModbus() || device.hasBacnet() || device.hasMqtt();
+    }
+
+    /** What a gateway must be able to read to reach a wired device. */
+    public static Message link(DeviceSpec device) {
+        return device.hasMqtt() ? device.getMqtt() : device.hasBacnet() ? device.getBacnet() : device.getModbus();
+    }
+
+    /** Whether the output goes back to its controller's own value when Rouse commands nothing. */
+    public static boolean relinquishes(DeviceSpec device, String point) {
+        return device.getBacnet().getObjectsList().stream()
+                .anyMatch(object -> object.getCommandable() && object.getPoint().equals(point));
+    }
+
+    /** One object of one BACnet controller. */
+    public record ControllerObject(int controller, int type, int instance) {}
+
+    /** Those in which the device has slots. No two devices of a site share one. */
+    public static Set<ControllerObject> commandedObjects(BacnetSpec spec) {
+        return spec.getObjectsList().stream()
+                .filter(BacnetObjectSpec::getCommandable)
+                .map(object -> new ControllerObject(spec.getDevice(), object.getType(), object.getInstance()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Which objects of which controller the points are. An edit of anything else needs no new join. */
+    public static BacnetSpec mapping(BacnetSpec spec) {
+        BacnetSpec.Builder mapping = BacnetSpec.newBuilder().setDevice(spec.getDevice());
+        spec.getObjectsList()
+                .forEach(object ->
+                        mapping.addObjects(object.toBuilder().clearDeadband().clearTolerance()));
+        return mapping.build();
+    }
+
+    /** Which fields of which topic the points are. An edit of anything else needs no new join, and so may mend a pending command. */
+    public static MqttSpec mapping(MqttSpec spec) {
+        MqttSpec.Builder mapping = MqttSpec.newBuilder().setStateTopic(spec.getStateTopic());
+        spec.getFieldsList()
+                .forEach(field -> mapping.addFields(
+                        MqttFieldSpec.newBuilder().setPoint(field.getPoint()).setPath(field.getPath())));
+        return mapping.build();
+    }
+}

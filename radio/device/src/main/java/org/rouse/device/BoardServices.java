@@ -1,0 +1,46 @@
+package org.rouse.device;
+
+import java.util.Optional;
+import org.rouse.tuples.Value;
+
+/** What keeping locks, sensing and acting need of a {@link Board}. A gateway gives this much to wired equipment. */
+public interface BoardServices {
+    Provisioning provisioning();
+
+    /** Time since power came on, by the board's own clock, which drifts by up to 50 ppm. */
+    long uptimeUs();
+
+    /** The most that a frame's payload may hold. */
+    int payloadLimitBytes();
+
+    /** Reads what finished writes have left. */
+    byte[] readFlash(int offset, int length);
+
+    /**
+     * Queues a write, which takes 1 ms for each 32 bytes begun. Writes finish in order, each with a {@link
+     * Firmware#flashWritten}. A power cut drops the queued ones, and leaves any mix of old, new and garbled bytes in
+     * the range of the one in progress.
+     */
+    void writeFlash(int offset, byte[] bytes);
+
+    /** What a sensor shows now, if it has ever shown anything. */
+    Optional<Reading> sense(int point);
+
+    /** Moves an actuator's output, which keeps its position without power. */
+    void drive(int point, Value value);
+
+    /** Where an actuator's output stands, if it has a position. */
+    Optional<Value> position(int point);
+
+    BoardCondition fitness();
+
+    /** False while the device is faulty or in manual override. */
+    default boolean isFit() {
+        return fitness().takesPart();
+    }
+
+    /** The uptime at which the next scheduled window opens. It lasts 1% of the wake period. */
+    long nextWindowUs();
+
+    DeviceLog log();
+}

@@ -1,0 +1,80 @@
+package org.rouse.gateway.cell;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.Uplink;
+
+/**
+ * The handshake with a blank device: join, challenge, join with the challenge's token, welcome.
+ *
+ * <p>A join withdraws the device's votes, so a recorded one must not count when it is played again. Only a join that
+ * echoes a fresh random token reaches the shard, and the token is forgotten once the device has joined. The
+ * challenge also tells a new device its {@link JoinTurns turn}.
+ */
+final class JoinHandshake {
+    private static final long TOKEN_LASTS_US = 120_000_000;
+
+    /** Past this, a new device that asks again is sent to sleep instead of being left to listen. */
+    private static final long SHARD_IS_SLOW_US = 50_000;
+
+    private static final long LONGEST_WAIT_FOR_SHARD_US = 2_000_000;
+
+    private Downlink.@Nullable Challenge challenge;
+    private Downlink.@Nullable Welcome welcome;
+    private long challengedUs;
+    private long turnUs;
+    private long passedOnUs;
+
+    void asked(Peer peer, Uplink.Join join, long nowUs, RandomGenerator random, JoinTurns turns) {
+        if (challenge == null || challenge.nonce() != join.nonce() || nowUs - challengedUs > TOKEN_LASTS_US) {
+            challenge = new Downlink.Challenge(peer.address(), join.nonce(), random.nextInt() | 1);
+            challengedUs = nowUs;
+            turnUs = turns.book(peer, nowUs);
+            passedOnUs = Long.MAX_VALUE;
+        }
+        if (join.token() != challenge.token()) {
+            peer.reply(challenge.after(turnUs - nowUs));
+            return;
+        }
+        peer.retryBackoff().end();
+        peer.learnWindows(nowUs, join.windowInMs(), 0, false);
+        if (welcome != null && welcome.nonce() == join.nonce()) {
+            peer.reply(welcome);
+        } else {
+            GatewayItem.Builder item = peer.item().setJoin(join.nonce());
+            Value nameplate = join.nameplate();
+            peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
+            passedOnUs = Math.min(passedOnUs, nowUs);
+            if (peer.incarnation == 0 && nowUs - passedOnUs > SHARD_IS_SLOW_US) {
+                peer.reply(challenge.after(Math.min(2 * (nowUs - passedOnUs), LONGEST_WAIT_FOR_SHARD_US)));
+            }
+        }
+    }
+
+    void welcome(Peer peer, Downlink.Welcome snapshot) {
+        welcome = snapshot;
+        peer.reply(snapshot);
+    }
+
+    /** The device may have joined through another gateway meanwhile, and a late join with the old token would undo that. */
+    void forgetChallenge() {
+        challenge = null;
+    }
+
+    /** The shard has a new leader, which is asked afresh. */
+    void forgetWelcome() {
+        welcome = null;
+    }
+
+    /** The device has been heard in the incarnation that the shard gave it last. */
+    void joined() {
+        if (welcome != null) {
+            challenge = null;
+            welcome = null;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package org.rouse.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.buffer.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.rouse.api.Rejection.Kind;
+import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+import org.rouse.rules.RuleText;
+import org.rouse.rules.TreeScope;
+
+/** Transactions by key. Only a building's leader ever names an outcome; this passes it on. */
+final class TransactionRoutes {
+    private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority");
+    private static final List<String> QUERY = List.of("key", "deadline_ms", "priority", "why");
+
+    private final Coordinator coordinator;
+    private final Metrics metrics;
+
+    TransactionRoutes(Coordinator coordinator, Metrics metrics) {
+        this.coordinator = coordinator;
+        this.metrics = metrics;
+    }
+
+    /** With a query, the body is the bare lines, which spares a shell user the quoting. */
+    void submit(Call call, TokenGrant token) {
+        call.readBody(ApiLimits.BODY_BYTES, body -> {
+            if (call.request().query() == null) {
+                RequestFields fields = call.order(body, BODY);
+                submit(call, token, fields, fields.text("lines"), "");
+            } else {
+                submit(call, token, call.noteReason(call.query(QUERY)), text(body), "");
+            }
+        });
+    }
+
+    void changeSetting(Call call, TokenGrant token) {
+        call.readBody(ApiLimits.BODY_BYTES, body -> {
+            RequestFields fields = call.order(body, SettingOrders.FIELDS);
+            String name = RequestFields.name(fields.text("name"));
+            if (call.why().isBlank()) {
+                throw Rejection.invalid("why is missing; a setpoint or schedule is changed only with a reason");
+            }
+            submit(call, token, fields, SettingOrders.lines(name, fields), name);
+        });
+    }
+
+    void lookUp(Call call) {
+        RequestFields query = call.query(List.of("key", "building"));
+        String key = key(query);
+        String named = query.optionalText("building");
+        boolean inDoubt = named == null && coordinator.mayLackBuildings();
+        Buildings.all(coordinator);
+        List<String> asked = named == null ? Buildings.pastAndPresent(coordinator) : List.of(named);
+        new ScatterGather(coordinator, call, asked, ShardRequest.newBuilder().setLookUp(key), ScatterGather.USUAL_BYTES)
+                .then(replies -> {
+                    if (inDoubt && replies.values().stream().allMatch(ShardReply::hasNotFound)) {
+                        throw Buildings.mayLackSome(coordinator);
+                    }
+                    SortedMap<String, ShardReply> counted = new TreeMap<>(replies);
+                    if (replies.values().stream().anyMatch(ShardReply::hasAnswer)) {
+                        counted.entrySet()
+                                .removeIf(reply ->
+                                        reply.getValue().hasUnavailable() && coordinator.isOutOfReach(reply.getKey()));
+                    }
+                    answerFromAny(call, key, counted);
+                });
+    }
+
+    private void submit(Call call, TokenGrant token, RequestFields fields, String lines, String setting) {
+        long receivedNs = System.nanoTime();
+        Priority priority = fields.choice("priority", Priority.NORMAL);
+        if (priority == Priority.SAFETY && !token.safety()) {
+            throw new Rejection(Kind.FORBIDDEN, "the token " + token.name() + " may not use the priority safety");
+        }
+        if (priority != Priority.SAFETY) {
+            call.place().requireOrdinaryRoom();
+        }
+        long deadlineMs = fields.number("deadline_ms", Limits.DEFAULT_DEADLINE.toMillis(), Limits.DEADLINE.toMillis());
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey(key(fields))
+                .setLines(lines)
+                .setSetting(setting)
+                .setBy(token.name())
+                .setByHand(call.request().headers().contains("Rouse-By-Hand"))
+                .setDeadlineMs((int) deadlineMs)
+                .setUrgency(Protos.urgency(priority));
+        List<Line> parsed = RuleText.parseLinesOf(token.owner(), lines);
+        if (!token.isPlain()) {
+            nameOwner(token, parsed, submit);
+        }
+        String building = Names.home(parsed);
+        if (building == null) {
+            throw Rejection.invalid("the lines must name a bag other than the clock, so that a building can run them");
+        }
+        if (priority == Priority.SAFETY && !token.isPlain()) {
+            requireSafety(token, building, parsed);
+        }
+        Buildings.all(coordinator);
+        coordinator.request(
+                building, ShardRequest.newBuilder().setSubmit(submit).build(), call.resume(reply -> {
+                    if (reply.hasAnswer()) {
+                        metrics.decidedAfter(System.nanoTime() - receivedNs);
+                    }
+                    answer(call, building, reply);
+                }));
+    }
+
+    private static void requireSafety(TokenGrant token, String home, List<Line> lines) {
+        TreeScope scope = token.safetyScope();
+        for (Line line : lines) {
+            String name = ScopedRequests.subject(home, line);
+            if (name != null && !scope.covers(name)) {
+                throw Rejection.outOfScope(token, "use the priority safety on " + Names.quoted(name));
+            }
+        }
+    }
+
+    /** A person holds in no other name, and so cannot replace somebody else's hold, or pass a hold off as theirs. */
+    private static void nameOwner(TokenGrant token, List<Line> lines, Submit.Builder submit) {
+        for (Line line : lines) {
+            if (line instanceof Line.Put put && put.claims()) {
+                submit.setOwner(token.owner());
+                if (token.person() && put.write() == Line.Write.HOLD && !Names.standsFor(token.owner(), put.owner())) {
+                    throw new Rejection(
+                            Kind.FORBIDDEN,
+                            "your holds belong to " + token.owner() + "; leave out 'as " + put.owner() + "'");
+                }
+            }
+        }
+    }
+
+    private static void answerFromAny(Call call, String key, SortedMap<String, ShardReply> replies) {
+        replies.values().removeIf(ShardReply::hasNotFound);
+        if (replies.isEmpty()) {
+            throw new Rejection(
+                    Kind.NOT_FOUND,
+                    "nothing is known of the key " + Names.quoted(key) + ". That is not an outcome: a request with it"
+                            + " may still be on its way, and it is safe to send it again");
+        }
+        for (ShardReply reply : replies.values()) {
+            if (!reply.hasAnswer()) {
+                throw Rejection.of(reply);
+            }
+        }
+        if (replies.size() > 1) {
+            throw new Rejection(Kind.CONFLICT, "the key was used in " + replies.keySet() + "; name the building");
+        }
+        replies.forEach((building, reply) -> answer(call, building, reply));
+    }
+
+    private static void answer(Call call, String building, ShardReply reply) {
+        if (!reply.hasAnswer()) {
+            throw Rejection.of(reply);
+        }
+        boolean running = reply.getAnswer().getDecision().getOutcome() == Outcome.UNDECIDED;
+        call.reply(running ? 202 : 200, json -> Views.answer(json, building, reply.getAnswer()));
+    }
+
+    private static String key(RequestFields fields) {
+        String key = fields.text("key");
+        if (key.isEmpty() || key.length() > Limits.KEY_CHARS || key.chars().anyMatch(Character::isISOControl)) {
+            throw Rejection.invalid("a key has 1 to " + Limits.KEY_CHARS + " characters, and no control characters");
+        }
+        return key;
+    }
+
+    private static String text(Buffer body) {
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(body.getBytes())).toString();
+        } catch (CharacterCodingException notText) {
+            throw Rejection.invalid("the body is not UTF-8 text");
+        }
+    }
+}

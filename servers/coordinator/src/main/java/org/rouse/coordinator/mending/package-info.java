@@ -1,5 +1,0 @@
-/** Backups, restores, new epochs and replaced devices, each as a series of requests to the cluster. */
-@NullMarked
-package org.rouse.coordinator.mending;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,78 @@
+package org.rouse.coordinator.peers;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rouse.coordinator.catalog.Certificates;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.messages.proto.AskDirectory;
+import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+
+/** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
+public final class GatewayService {
+    private final GuardedTransport transport;
+    private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
+    private final Map<String, Placement> shards = new HashMap<>();
+    private Directory directory = Directory.getDefaultInstance();
+
+    public GatewayService(Loop loop, GuardedTransport transport) {
+        this.transport = transport;
+        transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
+    }
+
+    public void update(Directory newer) {
+        directory = newer;
+        cellsByGateway.clear();
+        for (GatewayDirectory.Cell cell : newer.getCellsList()) {
+            for (String gateway :
+                    List.of(cell.getSpec().getGateway(), cell.getSpec().getBackup())) {
+                cellsByGateway.computeIfAbsent(gateway, g -> new ArrayList<>()).add(cell);
+            }
+        }
+        newer.getShardsList().forEach(shard -> shards.put(shard.getGroup(), shard));
+    }
+
+    private void asked(String gateway, byte[] message) {
+        try {
+            AskDirectory ask = AskDirectory.parseFrom(message);
+            if (directory.getSiteVersion() > 0 && directory.getVersion() > ask.getVersion()) {
+                transport.send(
+                        gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
+            } else if (ask.getWantsAnswer()) {
+                transport.send(gateway, GuardedTransport.DIRECTORY, new byte[0]);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            transport.dropped(gateway, GuardedTransport.DIRECTORY, "it is malformed");
+        }
+    }
+
+    private GatewayDirectory answer(String gateway) {
+        List<GatewayDirectory.Cell> cells = cellsByGateway.getOrDefault(gateway, List.of());
+        GatewayDirectory.Builder answer =
+                GatewayDirectory.newBuilder().setVersion(directory.getVersion()).addAllCells(cells);
+        cells.stream()
+                .flatMap(cell -> cell.getBuildingsList().stream())
+                .distinct()
+                .forEach(building -> answer.addShardsBuilder()
+                        .setBuilding(building)
+                        .addAllMembers(shards.getOrDefault(building, Placement.getDefaultInstance())
+                                .getHoldersList()));
+        directory.getCoordinatorsList().forEach(seat -> answer.addCoordinators(seat.getNode()));
+        Certificates.leastGenerations(directory).forEach((node, least) -> {
+            if (Transport.isCoordinator(node)) {
+                answer.putLeastGenerations(node, least);
+            }
+        });
+        Certificates.issuedAfterS(directory).forEach((node, second) -> {
+            if (Transport.isCoordinator(node)) {
+                answer.putIssuedAfterS(node, second);
+            }
+        });
+        return answer.build();
+    }
+}

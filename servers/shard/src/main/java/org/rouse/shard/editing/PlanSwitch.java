@@ -1,0 +1,197 @@
+package org.rouse.shard.editing;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.StoreBagSpec;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Interlock;
+import org.rouse.shard.home.ParcelReceiver;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.Participant;
+import org.rouse.shard.participant.PendingParts;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Fenced;
+import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.state.DeviceSuccessors;
+import org.rouse.shard.state.InterlockIndex;
+import org.rouse.shard.state.Plan;
+
+/**
+ * Logs a new plan once nothing is under way on the bags whose meaning it changes. A commit that was promised under the old plan
+ * would otherwise land on a point that is gone, or on another unit.
+ *
+ * <pre>
+ * wanted --its bags are closed, and their branches stopped--> vacating --the prepared ones have ended--> logged
+ * vacating --a prepared branch's home does not answer--> open again --that branch has ended--> vacating
+ * </pre>
+ */
+public final class PlanSwitch implements ParcelReceiver.RemovedBags {
+    private static final long FIRST_PATIENCE_US = 1_000_000;
+    /** How long a device that is leaving has to apply what has just been committed. */
+    private static final long LAST_PARTS_US = 2_000_000;
+
+    private static final long OPEN = Long.MAX_VALUE;
+
+    private final LeaderContext context;
+    private final Release release;
+    private final Participant participant;
+    private final Runnable onInstalled;
+    private @Nullable Wanted wanted;
+    private long closedSinceUs = OPEN;
+    private long patienceUs = FIRST_PATIENCE_US;
+    private Set<TxnId> inDoubt = Set.of();
+
+    /** {@code leaving} and {@code bags} have the names of the plan in force. */
+    private record Wanted(
+            BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames, KeptBags kept) {}
+
+    public PlanSwitch(LeaderContext context, Release release, Participant participant, Runnable onInstalled) {
+        this.release = release;
+        this.context = context;
+        this.participant = participant;
+        this.onInstalled = onInstalled;
+    }
+
+    /** Does nothing unless the plan is newer than any that it has been given. */
+    public void install(BuildingPlan plan, Predicate<String> droppable) {
+        Plan old = context.plan();
+        if (plan.getVersion() <= (wanted == null ? old.source() : wanted.plan).getVersion()) {
+            return;
+        }
+        DeviceSuccessors deviceSuccessors = new DeviceSuccessors(old.source(), plan);
+        wanted = new Wanted(
+                plan,
+                changedBags(old, plan, deviceSuccessors),
+                old.devices().keySet().stream()
+                        .filter(name -> deviceSuccessors.heirOf(name) == null)
+                        .toList(),
+                deviceSuccessors.renames(),
+                new KeptBags(old.source(), plan, deviceSuccessors, droppable));
+        participant.sweeps().reopen();
+        closedSinceUs = OPEN;
+        patienceUs = FIRST_PATIENCE_US;
+        tick();
+    }
+
+    @Override
+    public String bagForALatePut(String bag) {
+        String name = KeptBags.nameForALatePut(context.plan(), bag);
+        if (!context.plan().stores().contains(name)) {
+            context.log().record(Fact.newBuilder().setInstalled(KeptBags.withBagForALatePut(context, bag, name)));
+            onInstalled.run();
+        }
+        return name;
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return wanted != null;
+    }
+
+    public void tick() {
+        context.ticker().briskIf(wanted != null);
+        Wanted next = wanted;
+        if (next == null
+                || !canLog(next)
+                || !Collections.disjoint(inDoubt, participant.sweeps().holders(next.bags))) {
+            return;
+        }
+        closedSinceUs = Math.min(closedSinceUs, context.steadyUs());
+        long closedForUs = context.steadyUs() - closedSinceUs;
+        participant.sweeps().vacate(next.bags);
+        Set<TxnId> prepared = participant.sweeps().holders(next.bags);
+        inDoubt = Set.of();
+        if (prepared.isEmpty()
+                && (closedForUs >= LAST_PARTS_US || next.leaving.stream().noneMatch(this::isAboutToApply))) {
+            context.agenda().actFor(() -> ErrorSource.site(next.plan.getVersion()), () -> log(next));
+        } else if (!prepared.isEmpty() && closedForUs >= patienceUs) {
+            // One building that is down must not keep all of these bags from their rules.
+            inDoubt = prepared;
+            patienceUs *= 2;
+            closedSinceUs = OPEN;
+            participant.sweeps().reopen();
+        }
+    }
+
+    /** The catalog may have heard of a new cluster version before this leader. */
+    private boolean canLog(Wanted next) {
+        int version = context.log().latestVersion();
+        return release.isReadableAt(version, next.plan) && (version >= KeptBags.VERSION || !next.kept.mayKeepAny());
+    }
+
+    private void log(Wanted next) {
+        wanted = null;
+        participant.devices().forgetUnlogged(next.bags);
+        for (String device : next.leaving) {
+            for (PendingPart part :
+                    List.copyOf(context.state().device(device).pending().values())) {
+                participant.devices().drop(device, part, "the device left its building's site");
+            }
+        }
+        BuildingPlan plan = next.kept.settle(context);
+        participant.devices().rename(next.renames);
+        List<String> newcomers = newcomers(next);
+        context.log().record(Fact.newBuilder().setInstalled(plan).setRenamesHealth(!next.renames.isEmpty()));
+        for (String device : newcomers) {
+            // The last word of a unit that had this name before must not pass for the new one's.
+            if (context.state().device(device).loggedSample() > 0) {
+                context.log()
+                        .record(Fact.newBuilder().setFenced(Fenced.newBuilder().setDevice(device)));
+            }
+        }
+        participant.sweeps().reopen();
+        onInstalled.run();
+    }
+
+    /** The devices that take over from none of the plan in force. */
+    private List<String> newcomers(Wanted next) {
+        Set<String> heirs = context.plan().devices().keySet().stream()
+                .map(name -> next.renames.getOrDefault(name, name))
+                .collect(Collectors.toSet());
+        return next.plan.getDevicesList().stream()
+                .map(DeviceSpec::getName)
+                .filter(name -> !heirs.contains(name))
+                .toList();
+    }
+
+    private boolean isAboutToApply(String device) {
+        return context.state().device(device).pending().values().stream()
+                .anyMatch(part -> context.steadyUs() < PendingParts.dueUs(context, device, part));
+    }
+
+    private static Set<String> changedBags(Plan old, BuildingPlan plan, DeviceSuccessors deviceSuccessors) {
+        Set<String> bags = new LinkedHashSet<>(deviceSuccessors.unseated());
+        for (DeviceSpec device : old.devices().values()) {
+            DeviceSpec heir = deviceSuccessors.heirOf(device.getName());
+            if (heir == null || !heir.getName().equals(device.getName())) {
+                bags.add(old.health());
+            } else if (!heir.getPointsList().equals(device.getPointsList())) {
+                bags.add(device.getName());
+            }
+        }
+        Set<Interlock> inForce = new HashSet<>(old.interlocks().all());
+        InterlockIndex.read(plan).stream()
+                .filter(interlock -> !inForce.contains(interlock))
+                .flatMap(interlock -> interlock.devices().stream())
+                .filter(old.devices()::containsKey)
+                .forEach(bags::add);
+        Set<String> stores =
+                plan.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
+        old.source().getBagsList().stream()
+                .map(StoreBagSpec::getName)
+                .filter(bag -> !stores.contains(bag))
+                .forEach(bags::add);
+        return bags;
+    }
+}

@@ -1,0 +1,287 @@
+package org.rouse.shard.firing;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Names;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.proto.BagChange;
+import org.rouse.shard.proto.CopyPage;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Feed;
+import org.rouse.shard.proto.Follow;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.SetOff;
+import org.rouse.shard.state.ShardBags;
+
+/**
+ * Lets a {@code when} line read another shard. The rule's home logs that shard's numbered changes, one at a time and
+ * in order, so it sees every brief match that the owner saw.
+ */
+public final class BagFeeds {
+    private static final long RENEW_EVERY_US = 250_000;
+    private final LeaderContext context;
+    private final ShardSender peers;
+    private final Firings firings;
+    private final FeedPager feedPager;
+    /** How far each follower has been sent. */
+    private final Map<String, Long> followers = new LinkedHashMap<>();
+
+    private final Set<String> unanswered = new HashSet<>();
+    /** The buildings whose last page this shard has yet to commit. */
+    private final Set<String> storingAPage = new HashSet<>();
+
+    private long renewedUs = Long.MIN_VALUE / 2;
+
+    public BagFeeds(LeaderContext context, ShardSender peers, Firings firings) {
+        this.firings = firings;
+        this.context = context;
+        this.peers = peers;
+        feedPager = new FeedPager(context, firings);
+    }
+
+    public void tick() {
+        renew();
+        if (!context.plan().imported().isEmpty()) {
+            context.ticker().within(renewedUs + RENEW_EVERY_US - context.steadyUs());
+        }
+    }
+
+    private void renew() {
+        if (context.steadyUs() - renewedUs < RENEW_EVERY_US) {
+            return;
+        }
+        renewedUs = context.steadyUs();
+        feedPager.evict().ifPresent(this::empty);
+        context.plan().imported().keySet().forEach(this::ask);
+    }
+
+    private void ask(String building) {
+        Set<String> bags = context.plan().imported().get(building);
+        if (bags == null) {
+            return;
+        }
+        Follow.Builder follow = Follow.newBuilder()
+                .setCursor(context.state().followedTo(building))
+                .setWhole(lacksABag(building))
+                .addAllAwaited(context.state().spread().awaitedFrom(building))
+                .addAllAsked(firings.watermarks.takeAsked(building))
+                .addAllBags(bags);
+        if (!storingAPage.contains(building)) {
+            feedPager.wantedFrom(building).ifPresent(follow::setWanted);
+        }
+        if (unanswered.add(building)) {
+            peers.send(building, PeerMessage.newBuilder().setFollow(follow));
+        } else {
+            peers.sendAgain(building, PeerMessage.newBuilder().setFollow(follow));
+        }
+    }
+
+    public void follow(String follower, Follow follow) {
+        if (!context.plan().exported().containsAll(follow.getBagsList())) {
+            return;
+        }
+        ShardBags shardBags = context.state().shardBags();
+        List<BagChange> changes = shardBags.feed().after(follow.getCursor());
+        // Even a follower that lacks a bag gets the changes first, or it would miss a brief match in its other bags.
+        if (changes != null) {
+            PeerMessage.Builder answers = PeerMessage.newBuilder();
+            follow.getAskedList().forEach(bag -> answers.addWatermarks(firings.watermarks.tell(bag)));
+            send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), answers);
+        }
+        if (changes == null || follow.getWhole()) {
+            sendWhole(follower, follow, changes == null);
+        } else if (follow.hasWanted()) {
+            feedPager
+                    .cut(follow.getWanted())
+                    .ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), PeerMessage.newBuilder()));
+        }
+        tellShown(follower, follow.getAwaitedList());
+    }
+
+    private void sendWhole(String follower, Follow follow, boolean followsGap) {
+        ShardBags shardBags = context.state().shardBags();
+        Feed.Builder feed = Feed.newBuilder().setWhole(true);
+        long roomBytes = ShardBags.MOST_WHOLE_BYTES;
+        for (String bag : follow.getBagsList()) {
+            long bytes = context.plan().stores().contains(bag) ? shardBags.heapBytes(bag) : 0;
+            boolean fits = bytes <= roomBytes;
+            roomBytes -= fits ? bytes : 0;
+            feed.addChanges(
+                    (fits ? context.state().heard().whole(bag) : ShardBags.paged(bag)).setFollowsGap(followsGap));
+        }
+        List<String> withoutNews = follow.getBagsList().stream()
+                .filter(bag -> !shardBags.feed().hasNewsAfter(follow.getCursor(), bag))
+                .toList();
+        send(follower, feed, PeerMessage.newBuilder().addAllWithoutNews(withoutNews));
+    }
+
+    /** Only a leader whose barrier commits knows that it is prepared for none of them. */
+    private void tellShown(String follower, List<TxnId> awaited) {
+        long cursor = context.state().shardBags().feed().cursor();
+        Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setCursor(cursor);
+        awaited.stream().filter(txn -> context.state().prepared(txn) == null).forEach(feed::addShown);
+        if (feed.getShownCount() > 0) {
+            context.log()
+                    .afterBarrier(
+                            () -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));
+        }
+    }
+
+    public void bagChanged(String bag) {
+        if (context.plan().exported().contains(bag)) {
+            context.agenda().soon(this::push);
+        }
+    }
+
+    public void feed(String building, PeerMessage message) {
+        take(building, message);
+        if (context.state().followedTo(building) >= message.getFeed().getCursor()) {
+            firings.watermarks.fed(
+                    building, sentAtUs(building, message.getFeed().getSentSteadyUs()), message.getWatermarksList());
+        }
+    }
+
+    private void take(String building, PeerMessage message) {
+        Feed feed = message.getFeed();
+        unanswered.remove(building);
+        long cursor = context.state().followedTo(building);
+        if (feed.hasPage()) {
+            if (feed.getCursor() == cursor && feedPager.isNext(feed.getPage())) {
+                take(building, feed.getPage());
+            }
+        } else if (feed.getWhole()) {
+            // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
+            boolean skips =
+                    feed.getCursor() > cursor && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
+            if (skips && cursor > 0) {
+                firings.lostTrackOf(building, Set.copyOf(message.getWithoutNewsList()));
+            }
+            if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
+                // With no change passed over, a large bag that it already has need not be fetched again.
+                List<BagChange> news = feed.getChangesList().stream()
+                        .filter(change -> skips
+                                || !change.getPaged()
+                                || context.state().shardBags().bag(change.getBag()) == null)
+                        .toList();
+                record(
+                        feed.toBuilder()
+                                .setBuilding(building)
+                                .clearSentSteadyUs()
+                                .clearChanges()
+                                .addAllChanges(news),
+                        0);
+            }
+        } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
+            if (!Collections.disjoint(
+                    feed.getShownList(), context.state().spread().awaitedFrom(building))) {
+                record(unmoved(building).addAllShown(feed.getShownList()), 0);
+            }
+        } else if (feed.getAfter() <= cursor) {
+            Map<Long, Feed.Builder> facts = new TreeMap<>();
+            for (BagChange change : feed.getChangesList()) {
+                if (change.getCursor() > cursor) {
+                    Feed.Builder fact = facts.computeIfAbsent(
+                            change.getCursor(),
+                            at -> Feed.newBuilder().setBuilding(building).setCursor(at));
+                    if (!beginsInThePast(change)) {
+                        fact.addChanges(change);
+                    }
+                }
+            }
+            for (Feed.Builder fact : facts.values()) {
+                for (SetOff setOff : message.getSetOffList()) {
+                    fact.getChangesList().stream()
+                            .filter(change -> change.getBag().equals(setOff.getBag()))
+                            .forEach(change -> firings.setOffByFeed(change, setOff));
+                }
+                record(fact, feed.getSentSteadyUs());
+            }
+        }
+    }
+
+    private void take(String building, CopyPage page) {
+        if (feedPager.admits(page)) {
+            record(unmoved(building).setPage(page), 0);
+            storingAPage.add(building);
+            context.log().afterCommit(() -> {
+                storingAPage.remove(building);
+                ask(building);
+            });
+        } else if (page.hasAfter()) {
+            empty(page.getBag());
+        }
+    }
+
+    /** Gives up a copy, to be fetched again when there is room. */
+    private void empty(String bag) {
+        record(unmoved(Names.building(bag)).addChanges(ShardBags.paged(bag).setWhole(true)), 0);
+    }
+
+    private Feed.Builder unmoved(String building) {
+        return Feed.newBuilder().setBuilding(building).setCursor(context.state().followedTo(building));
+    }
+
+    /** A copy that began where an earlier site's followers did would show its rules matches from before their time. */
+    private boolean beginsInThePast(BagChange change) {
+        return change.getWhole()
+                && context.state().shardBags().bag(change.getBag()) == null
+                && change.getSiteVersion() < context.plan().source().getVersion();
+    }
+
+    private void push() {
+        List<SetOff> setOffs = firings.takeUntold();
+        for (Map.Entry<String, Long> follower : List.copyOf(followers.entrySet())) {
+            List<BagChange> changes = context.state().shardBags().feed().after(follower.getValue());
+            if (changes != null && !changes.isEmpty()) {
+                send(
+                        follower.getKey(),
+                        Feed.newBuilder().setAfter(follower.getValue()).addAllChanges(changes),
+                        PeerMessage.newBuilder().addAllSetOff(setOffs));
+            }
+        }
+    }
+
+    private void send(String follower, Feed.Builder feed, PeerMessage.Builder message) {
+        feed.setCursor(context.state().shardBags().feed().cursor());
+        followers.put(follower, feed.getCursor());
+        context.log()
+                .afterCommit(() -> peers.send(follower, message.setFeed(feed.setSentSteadyUs(context.steadyUs()))));
+    }
+
+    private void record(Feed.Builder feed, long sentUs) {
+        long takenUs = context.steadyUs();
+        for (BagChange.Builder change : feed.getChangesBuilderList()) {
+            if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
+                takenUs = sentAtUs(feed.getBuilding(), sentUs) - Math.max(0, sentUs - change.getTakenSteadyUs());
+            }
+            change.clearTakenSteadyUs().clearSiteVersion();
+        }
+        firings.watermarks.datedEarlyBy(feed.getBuilding(), peers.earlyByUs(feed.getBuilding()));
+        // A change that its rules have yet to see must not share this earlier date.
+        context.agenda().matchNow();
+        feed.getChangesList()
+                .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs()));
+        context.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
+        context.agenda().matchNow();
+        context.wakeups().signal(feed.getBuilding());
+    }
+
+    /** On this shard's steady clock. */
+    private long sentAtUs(String building, long itsSentUs) {
+        return requireNonNullElse(itsSentUs == 0 ? null : peers.toOwnUs(building, itsSentUs), context.steadyUs());
+    }
+
+    private boolean lacksABag(String building) {
+        return context.plan().imported().getOrDefault(building, Set.of()).stream()
+                .anyMatch(bag -> context.state().shardBags().bag(bag) == null);
+    }
+}

@@ -1,0 +1,415 @@
+package org.rouse.shard.firing;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.rules.Line;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.OperatorNotes;
+import org.rouse.shard.state.ShardBags;
+import org.rouse.shard.state.SkippedReadings;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Extremes;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Value;
+
+/** The steps of one line of a rule, and its watermark. A step is dated by when it happened, and not by when the shard heard of it. */
+final class LineHistory {
+    /** The time of a first step that is presumed to have stood for ever. */
+    static final long EVER_US = Long.MIN_VALUE / 2;
+
+    private static final int MOST_TUPLES = 16;
+
+    final Line.Seek line;
+
+    private final LeaderContext context;
+    private final Watermarks watermarks;
+    private final Pattern pattern;
+    private final boolean hasVariables;
+    private final boolean bagHasVariables;
+    private final List<Pattern> bagPatterns;
+    /** How many tuples the rule's lines take from its bag. A line below them sees only the rest. */
+    private final int takenFromBag;
+
+    private final List<Step> steps = new ArrayList<>(2);
+    private final boolean mayComeLate;
+    private long lastChangedUs = EVER_US;
+    private long loggedWatermarkUs = EVER_US;
+    private int unlogged;
+    private long allGaps = -1;
+    private int gaps;
+    private int blindGaps;
+    private @Nullable SkippedReadings lastSkipped;
+
+    /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
+    enum Watch {
+        OBSERVED,
+        /** The device observed, but a pause or a lost feed kept the rule from following it. */
+        UNFOLLOWED,
+        /** The device was without power or room, so its room may have changed and changed back. */
+        BLIND,
+        /** The log has only a summary. By that the line failed at some time, so the step shows it failing, but it may have held at others. */
+        SKIPPED
+    }
+
+    /**
+     * What fitted the line from one time until its next step.
+     *
+     * @param isCrowded too many tuples fitted to keep. It then has one if the whole rule matched, and none if not
+     * @param isGuess its time is only a lower bound
+     * @param lateByUs it may have happened so much before its time
+     */
+    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs) {
+        Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
+            this(atUs, tuples, isCrowded, isGuess, watch, 0);
+        }
+
+        static Step of(RulePast.Step logged) {
+            return new Step(
+                    logged.getAtSteadyUs(),
+                    logged.getTuplesList().stream().map(Protos::entry).toList(),
+                    logged.getTooManyTuples(),
+                    logged.getTimeIsAGuess(),
+                    logged.getSkipped()
+                            ? Watch.SKIPPED
+                            : logged.getBlind()
+                                    ? Watch.BLIND
+                                    : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED,
+                    logged.getLateByUs());
+        }
+
+        boolean mayBeLate() {
+            return lateByUs > 0;
+        }
+
+        long earliestUs() {
+            return atUs - lateByUs;
+        }
+
+        /** Whether it may have happened by this time, though it is dated after it. */
+        boolean mayPrecede(long us) {
+            return us >= earliestUs() && us < atUs;
+        }
+
+        Step lateBy(long us) {
+            return us == lateByUs ? this : new Step(atUs, tuples, isCrowded, isGuess, watch, us);
+        }
+
+        boolean isUnobserved() {
+            return watch == Watch.UNFOLLOWED || watch == Watch.BLIND;
+        }
+
+        boolean isSkipped() {
+            return watch == Watch.SKIPPED;
+        }
+
+        Step dated(long newUs, boolean guess) {
+            return new Step(newUs, tuples, isCrowded, guess, Watch.OBSERVED);
+        }
+
+        RulePast.Step.Builder logged(int clusterVersion) {
+            RulePast.Step.Builder step = RulePast.Step.newBuilder()
+                    .setAtSteadyUs(atUs)
+                    .setTooManyTuples(isCrowded)
+                    .setTimeIsAGuess(isGuess)
+                    .setLateByUs(lateByUs)
+                    .setSkipped(isSkipped())
+                    .setUnobserved(isUnobserved() && clusterVersion >= 4)
+                    .setBlind(watch == Watch.BLIND && clusterVersion >= 4);
+            tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
+            return step;
+        }
+    }
+
+    /** @param ofItsBag all the rule's lines on its bag. Each is tried on its tuples, so an old one stands only for a newer that none can tell from it */
+    LineHistory(LeaderContext context, Watermarks watermarks, Line.Seek line, List<Line.Seek> ofItsBag) {
+        this.context = context;
+        this.watermarks = watermarks;
+        this.line = line;
+        pattern = patternOf(line);
+        hasVariables = !line.variables().isEmpty();
+        bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
+        bagPatterns = ofItsBag.stream().map(LineHistory::patternOf).toList();
+        takenFromBag =
+                (int) ofItsBag.stream().filter(other -> other.is(Line.Verb.GET)).count();
+        mayComeLate = watermarks.mayComeLate(line);
+        gaps = countGaps(true);
+        blindGaps = countGaps(false);
+        lastSkipped = skippedByDevice();
+    }
+
+    void begin(Step first) {
+        OperatorNotes.Change change = context.state().notes().lastChange(bag());
+        lastChangedUs =
+                context.plan().imports(bag()) ? context.steadyUs() : change == null ? EVER_US : change.steadyUs();
+        add(first);
+    }
+
+    /** Replaces the first step, which the log does not have yet. */
+    void beginAgain(List<Step> first) {
+        steps.clear();
+        first.forEach(this::add);
+    }
+
+    void resume(RulePast.Line logged) {
+        logged.getStepsList().forEach(step -> steps.add(Step.of(step)));
+        loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
+        lastChangedUs = logged.hasKnownFromSteadyUs() ? logged.getKnownFromSteadyUs() : EVER_US;
+    }
+
+    String bag() {
+        return line.bag();
+    }
+
+    List<Step> steps() {
+        return steps;
+    }
+
+    Step last() {
+        return steps.get(steps.size() - 1);
+    }
+
+    /** The first step stands for the times before it too. */
+    Step at(long atUs) {
+        int index = steps.size() - 1;
+        while (index > 0 && steps.get(index).atUs > atUs) {
+            index--;
+        }
+        return steps.get(index);
+    }
+
+    boolean hasAny(Predicate<Step> kind) {
+        for (Step step : steps) {
+            if (kind.test(step)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A sensor tells of its boot before it tells of its reading, so the step between the two is as blind as the gap. */
+    boolean isBlindAt(long atUs) {
+        Step step = at(atUs);
+        return step.watch == Watch.BLIND
+                || (at(step.atUs - 1).watch == Watch.BLIND
+                        && (isUnheardAt(step.atUs + MatchTimeline.BLUR_US)
+                                || at(step.atUs + MatchTimeline.BLUR_US).atUs > step.atUs));
+    }
+
+    /** When the gaps began of which this is the last. The instant between two of them shows only what stood before. */
+    long unwatchedSinceUs(Step gap) {
+        int index = steps.indexOf(gap);
+        while (index >= 2
+                && steps.get(index - 2).isUnobserved()
+                && steps.get(index).atUs - steps.get(index - 1).atUs < MatchTimeline.BLUR_US) {
+            index -= 2;
+        }
+        return steps.get(index).atUs;
+    }
+
+    /** Whether a step that is dated after this time may have made the line fail by then. */
+    boolean mayFailEarlyAt(long atUs) {
+        return hasAny(step -> step.mayPrecede(atUs) && !mayHold(step));
+    }
+
+    boolean mayHoldEarlyAt(long atUs) {
+        return hasAny(step -> step.mayPrecede(atUs) && mayHold(step));
+    }
+
+    boolean wasBlind() {
+        return hasAny(step -> step.watch == Watch.BLIND);
+    }
+
+    boolean stepsAt(long atUs) {
+        return at(atUs).atUs == atUs;
+    }
+
+    /** Whether its step at this time is a device's sample, whose time is rough. A commit's is exact. */
+    boolean isSampledAt(long atUs) {
+        return mayComeLate
+                && Stream.of(at(atUs - 1), at(atUs))
+                        .flatMap(step -> step.tuples.stream())
+                        .anyMatch(entry -> DeviceTupleIds.isSampled(entry.id()));
+    }
+
+    /** Whether what it showed at this time has been forgotten, or was never logged. */
+    boolean isForgottenAt(long atUs) {
+        return atUs < Math.max(steps.get(0).atUs, lastChangedUs) && (steps.size() == 1 || atUs < steps.get(1).atUs);
+    }
+
+    /** No step can still come that is older than this. */
+    long watermarkUs() {
+        return mayComeLate ? Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag())) : Long.MAX_VALUE;
+    }
+
+    boolean isUnheardAt(long atUs) {
+        return watermarkUs() < atUs;
+    }
+
+    /** Whether the line, taken alone, may be met by this step. */
+    boolean mayHold(Step step) {
+        return step.isCrowded || step.tuples.isEmpty() == line.is(Line.Verb.NONE);
+    }
+
+    /** What these bags show the line, as a step that has yet to be dated. One tuple stands for all if the line asks nothing more of it. */
+    Step look(Bags bags, Matcher.@Nullable Solution match) {
+        Iterator<Entry> found = bags.find(bag(), pattern);
+        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1 + takenFromBag;
+        List<Entry> tuples = new ArrayList<>(1);
+        while (tuples.size() < most && found.hasNext()) {
+            tuples.add(found.next());
+        }
+        if (!hasVariables || !found.hasNext()) {
+            return new Step(EVER_US, tuples, false, false, Watch.OBSERVED);
+        }
+        List<Entry> witness = match == null
+                ? List.of()
+                : List.of(MatchTimeline.eventsIn(match.effects()).stream()
+                        .filter(event -> event.bag().equals(bag()))
+                        .map(Effect.Take::entry)
+                        .findFirst()
+                        .orElse(tuples.get(0)));
+        return new Step(EVER_US, witness, true, false, Watch.OBSERVED);
+    }
+
+    boolean isNews(Step seen) {
+        List<Entry> before = last().tuples;
+        if (last().isSkipped() || seen.isCrowded != last().isCrowded || seen.tuples.size() != before.size()) {
+            return true;
+        }
+        boolean tellsTuplesApart = bagHasVariables || (takenFromBag > 0 && bagPatterns.size() > 1);
+        if ((tellsTuplesApart && !seen.isCrowded) || takesEventsOf(seen)) {
+            return !seen.tuples.equals(before);
+        }
+        return !seen.isCrowded && bagPatterns.size() > 1 && !fits(seen.tuples).equals(fits(before));
+    }
+
+    boolean takesEventsOf(Step step) {
+        return line.is(Line.Verb.GET)
+                && !step.tuples.isEmpty()
+                && DeviceTupleIds.isSampled(step.tuples.get(0).id());
+    }
+
+    /** Whether the bag has just come back from a time in which nobody watched it. If so, that time has become a step. */
+    boolean followGap(long untilUs) {
+        if (allGaps == watermarks.allGaps()) {
+            return false;
+        }
+        allGaps = watermarks.allGaps();
+        int before = gaps;
+        gaps = countGaps(true);
+        if (gaps == before) {
+            return false;
+        }
+        int blindBefore = blindGaps;
+        blindGaps = countGaps(false);
+        boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
+        long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
+        add(new Step(fromUs, last().tuples, last().isCrowded, false, isBlind ? Watch.BLIND : Watch.UNFOLLOWED));
+        return true;
+    }
+
+    /** The step that a new summary stands for, dated by its first reading. Null if there is none, or no such reading could have flipped the line. */
+    @Nullable
+    Step takeSummary() {
+        SkippedReadings skipped = skippedByDevice();
+        boolean isNew = !Objects.equals(skipped, lastSkipped);
+        lastSkipped = skipped;
+        if (skipped == null || !isNew || !line.fields().get(0).condition().accepts(Value.of(skipped.point()))) {
+            return null;
+        }
+        Condition condition = line.fields().get(1).condition();
+        Extremes extremes = skipped.extremes();
+        boolean leastFits = condition.accepts(extremes.least());
+        boolean allFit = leastFits && condition.accepts(extremes.greatest());
+        boolean isMixed = !allFit && extremes.mayMeet(condition);
+        if (!isMixed && allFit != last().tuples.isEmpty()) {
+            return null;
+        }
+        boolean showsOne = isMixed ? line.is(Line.Verb.NONE) : allFit;
+        List<Entry> tuples =
+                showsOne ? List.of(skipped.showing(leastFits ? extremes.least() : extremes.greatest())) : List.of();
+        return new Step(skipped.sinceUs(), tuples, false, false, isMixed ? Watch.SKIPPED : Watch.OBSERVED);
+    }
+
+    private @Nullable SkippedReadings skippedByDevice() {
+        return mayComeLate && context.plan().devices().containsKey(bag())
+                ? context.state().device(bag()).skipped()
+                : null;
+    }
+
+    void add(Step step) {
+        if (!steps.isEmpty() && step.atUs <= last().atUs) {
+            throw new IllegalStateException("the steps of " + bag() + " are out of order");
+        }
+        loggedWatermarkUs = Math.min(loggedWatermarkUs, step.atUs);
+        steps.add(step);
+        unlogged++;
+    }
+
+    void forgetBefore(long atUs) {
+        while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
+            steps.remove(0);
+        }
+    }
+
+    /** Makes the first step stand for forgotten ones, which may have happened as early as this. */
+    void reachBackTo(long earliestUs) {
+        steps.set(0, steps.get(0).lateBy(Math.max(0, steps.get(0).atUs - earliestUs)));
+        unlogged = steps.size();
+    }
+
+    /** The steps that the log lacks, or all. The log is taken to have them from now on. */
+    RulePast.Line.Builder takeNews(boolean whole, boolean withWatermark) {
+        int kept = whole ? 0 : Math.max(0, steps.size() - unlogged);
+        RulePast.Line.Builder news = RulePast.Line.newBuilder().setKept(kept);
+        steps.subList(kept, steps.size()).forEach(step -> news.addSteps(step.logged(context.clusterVersion())));
+        unlogged = 0;
+        if (lastChangedUs > steps.get(0).atUs && context.clusterVersion() >= 4) {
+            news.setKnownFromSteadyUs(lastChangedUs);
+        }
+        if (withWatermark && mayComeLate) {
+            loggedWatermarkUs = watermarkUs();
+            news.setWatermarkSteadyUs(loggedWatermarkUs);
+        }
+        return news;
+    }
+
+    /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
+    private int countGaps(boolean withUnfollowed) {
+        int unloggedGaps = mayComeLate ? watermarks.gapsInPauses(bag()) : 0;
+        return unloggedGaps
+                + context.state()
+                        .shardBags()
+                        .gaps(
+                                bag(),
+                                point -> point.equals(ShardBags.UNFOLLOWED)
+                                        ? withUnfollowed
+                                        : line.is(Line.Verb.NONE)
+                                                && line.fields()
+                                                        .get(0)
+                                                        .condition()
+                                                        .accepts(Value.of(point)));
+    }
+
+    private List<Boolean> fits(List<Entry> tuples) {
+        return tuples.stream()
+                .flatMap(entry -> bagPatterns.stream().map(each -> each.fits(entry.tuple())))
+                .toList();
+    }
+
+    private static Pattern patternOf(Line.Seek line) {
+        return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+    }
+}

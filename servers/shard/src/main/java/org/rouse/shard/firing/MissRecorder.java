@@ -1,0 +1,435 @@
+package org.rouse.shard.firing;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.shard.firing.AmbiguousMatches.Takeover;
+import org.rouse.shard.firing.LineHistory.Step;
+import org.rouse.shard.firing.MatchTimeline.Match;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.Lists;
+
+/**
+ * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
+ * the unheard lines showed, and is surely false on both sides. Until then those lines are asked. If they do not answer, it may have been missed.
+ */
+final class MissRecorder {
+    /** A sensor takes its first reading within this of its boot. Until then it shows the one from before. */
+    private static final long FIRST_READING_US = 100_000;
+
+    private final LeaderContext context;
+    private final Trigger trigger;
+    private final FailureLog failures;
+    private final MatchHistory history;
+    private final MatchTimeline timeline;
+    private final AmbiguousMatches ambiguousMatches;
+    private final WatermarkQueries inquiries;
+    private final LateDates lateDates;
+    private final Rule rule;
+    private final long dwellUs;
+
+    /** Whether the rule's earlier text owed the first match a firing, however short it turns out. */
+    private boolean inheritsDebt;
+
+    /** When the match began that stood at the first review, of which that speaks. */
+    private final long firstBeganUs;
+
+    /** For each line, the late step that last got a record while it still held. Its end needs no other. */
+    private final Map<LineHistory, Long> judgedStartsUs = new HashMap<>(0);
+
+    private Stage stage = Stage.MAY_WAIT;
+
+    private enum Stage {
+        MAY_WAIT,
+        STEPS_ARE_GOING,
+        RULE_IS_GOING
+    }
+
+    MissRecorder(Trigger trigger, MatchHistory history, AmbiguousMatches ambiguousMatches, WatermarkQueries inquiries) {
+        this.trigger = trigger;
+        this.history = history;
+        this.ambiguousMatches = ambiguousMatches;
+        this.inquiries = inquiries;
+        context = trigger.context;
+        failures = trigger.firings.failures;
+        rule = trigger.rule;
+        dwellUs = trigger.dwellUs();
+        timeline = history.timeline;
+        lateDates = new LateDates(trigger, history, match -> wasDue(match) || (dwellUs == 0 && stillWaits(match)));
+        Match first = timeline.current();
+        firstBeganUs = first == null ? LineHistory.EVER_US : timeline.beganUs(first);
+    }
+
+    void inheritDebt() {
+        inheritsDebt = true;
+    }
+
+    /** Judges what can be judged. It gives the time from which the steps are still needed. */
+    long judge() {
+        long neededUs = Long.MAX_VALUE;
+        for (Match match : timeline.matches()) {
+            if (!match.isOpen() && !history.isSettled(match) && wasDue(match) && !judge(match)) {
+                neededUs = Math.min(neededUs, match.beginUs() - 1);
+            }
+            tellOfRepeats(match);
+        }
+        for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
+            Step gap = track.at(track.last().atUs() - 1);
+            if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + MatchTimeline.BLUR_US)) {
+                neededUs = Math.min(neededUs, gap.atUs());
+            }
+        }
+        for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
+            if (!judgeLateStart(track)) {
+                neededUs = Math.min(neededUs, track.last().atUs() - 1);
+            }
+        }
+        for (Takeover takeover : ambiguousMatches.open()) {
+            if (!judge(takeover)) {
+                neededUs = Math.min(neededUs, takeover.atUs() - 1);
+            }
+        }
+        return Math.min(neededUs, lateDates.judge());
+    }
+
+    /** The steps are about to go, so nothing can be waited for. */
+    void judgeAfterOutage() {
+        stage = Stage.STEPS_ARE_GOING;
+        judge();
+    }
+
+    /** The rule is about to go, and the log forgets its steps with it, so nothing can be waited for. */
+    void judgeAtRetirement() {
+        stage = Stage.RULE_IS_GOING;
+        judge();
+    }
+
+    /** A new step can show that there may have been a match where the timeline has none, since it lacks what some line showed then. */
+    void judgeUnknownTimes(long stepUs) {
+        lateDates.judgeForgottenTimes(stepUs);
+        for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
+            if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
+                if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
+                    cameTooLate(track);
+                }
+            }
+        }
+    }
+
+    private void cameTooLate(LineHistory track) {
+        failures.mayHaveMissed(
+                rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+    }
+
+    /** A line that still holds may have begun to in time for a match that the others have ended and forgotten. False while it waits. */
+    private boolean judgeLateStart(LineHistory track) {
+        long fromUs = track.last().atUs();
+        if (track.steps().size() < 2
+                || !track.mayHold(track.last())
+                || track.mayHold(track.at(fromUs - 1))
+                || isJudged(track, fromUs)) {
+            return true;
+        }
+        Predicate<LineHistory> isForgotten =
+                forgottenBeside(track, fromUs + Math.max(dwellUs, timeline.blurUs(fromUs)));
+        if (!Lists.any(timeline.tracks, isForgotten)
+                || !timeline.truth.mayHold(fromUs, isForgotten)
+                || timeline.truth.holds(fromUs, isForgotten)) {
+            return true;
+        }
+        if (track.isUnheardAt(fromUs + dwellUs)
+                && stage == Stage.MAY_WAIT
+                && inquiries.awaitsVerdict(fromUs, List.of(track.bag()))) {
+            return false;
+        }
+        judgedStartsUs.put(track, fromUs);
+        cameTooLate(track);
+        return true;
+    }
+
+    private boolean isJudged(LineHistory track, long startUs) {
+        return Objects.equals(judgedStartsUs.get(track), startUs);
+    }
+
+    private static Predicate<LineHistory> forgottenBeside(LineHistory track, long atUs) {
+        return other -> !other.bag().equals(track.bag()) && other.isForgottenAt(atUs);
+    }
+
+    private boolean heldWhileOthersAreForgotten(LineHistory track) {
+        Step ended = track.steps().get(track.steps().size() - 2);
+        long fromUs = ended.atUs();
+        long untilUs = track.last().atUs();
+        Predicate<LineHistory> isForgotten = forgottenBeside(track, fromUs + timeline.blurUs(fromUs));
+        return untilUs - fromUs >= dwellUs
+                && !isJudged(track, fromUs)
+                && track.mayHold(ended)
+                && Lists.any(timeline.tracks, isForgotten)
+                && timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
+                && timeline.truth.mayHold(fromUs, isForgotten);
+    }
+
+    /** A sensor that fits as it comes back from a gap came to do so at some time in it. The other lines may have held and ended since. */
+    private boolean mayHaveFittedInItsGap(LineHistory track) {
+        Step gap = track.steps().get(track.steps().size() - 3);
+        long backUs = track.steps().get(track.steps().size() - 2).atUs();
+        if (!gap.isUnobserved() || track.mayHold(gap) || track.last().atUs() - backUs > MatchTimeline.BLUR_US) {
+            return false;
+        }
+        Long sinceUs = null;
+        for (long atUs : timeline.truth.times(Math.max(track.unwatchedSinceUs(gap), timeline.horizonUs()), backUs)) {
+            if (timeline.truth.mayHold(atUs, track::equals)) {
+                sinceUs = sinceUs == null && timeline.matchAt(atUs) == null ? Long.valueOf(atUs) : sinceUs;
+                sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;
+            } else if (sinceUs != null
+                    && sinceUs > LineHistory.EVER_US + 1
+                    && atUs - sinceUs >= Math.max(dwellUs, MatchTimeline.BLUR_US)) {
+                return true;
+            } else {
+                sinceUs = null;
+            }
+        }
+        return false;
+    }
+
+    private boolean isInheritedDebt(Match match) {
+        return inheritsDebt && timeline.beganUs(match) == firstBeganUs;
+    }
+
+    private boolean wasDue(Match match) {
+        if (history.crossedWallUs(match) != null || isInheritedDebt(match)) {
+            return true;
+        }
+        if (dwellUs > 0) {
+            return match.endUs() - timeline.beganUs(match) >= dwellUs || isSqueezed(match);
+        }
+        return !stillWaits(match)
+                && (history.wasOwed(match)
+                        || match.endUs() - match.beginUs() >= MatchTimeline.BLUR_US
+                        || !timeline.isBlurred(match.beginUs(), match.endUs()));
+    }
+
+    /** Whether only a guessed time has made it too short for its timer. */
+    private boolean isSqueezed(Match match) {
+        return dwellUs > 0
+                && match.endUs() - timeline.beganUs(match) < dwellUs
+                && timeline.unsqueezedUs(match) >= dwellUs;
+    }
+
+    /** Whether its event may still be served: it is that of the match that stands, or has only given way to an older one. */
+    private boolean stillWaits(Match match) {
+        Match current = timeline.current();
+        return !match.events().isEmpty()
+                && ((current != null && current.events().equals(match.events()))
+                        || (timeline.matchAt(match.endUs()) != null && trigger.inputs.showAll(match.events())));
+    }
+
+    /** False while it waits. */
+    private boolean judge(Match match) {
+        boolean needsRecord = !history.wasAttempted(match);
+        if (needsRecord || failures.callsAPerson(rule)) {
+            boolean isSure = isSure(match);
+            List<String> unheard =
+                    isSure && surelyBegan(match) ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
+            if (!unheard.isEmpty() && stage == Stage.MAY_WAIT && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
+                return false;
+            }
+            Long crossedWallUs = history.crossedWallUs(match);
+            if (!isSure && !unheard.isEmpty()) {
+                lacksAnswers("", unheard, needsRecord);
+            } else if (!isSure && crossedWallUs != null) {
+                String why = "its timer was running when all coordinators went down, for a match that began at "
+                        + Instant.ofEpochSecond(crossedWallUs / 1_000_000);
+                failures.mayHaveMissed(rule, why, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
+            } else if (!isSure && isSqueezed(match)) {
+                List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
+                failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
+            } else if (!isSure) {
+                List<String> unknown = bagsOf(track -> track.isBlindAt(match.beginUs() - 1)
+                        || track.isBlindAt(match.endUs())
+                        || track.mayFailEarlyAt(match.endUs() - 1)
+                        || timeline.truth.times(match.beginUs(), match.endUs()).stream()
+                                .anyMatch(atUs -> isUnknown(track, match, atUs)));
+                failures.mayHaveMissed(
+                        rule,
+                        "nothing shows how " + String.join(", ", unknown) + " stood for some of its time",
+                        unknown,
+                        needsRecord);
+            } else {
+                String why =
+                        trigger.inputs.showAll(match.events()) ? "its match ended" : "its event expired or was taken";
+                failures.missed(rule, enderOf(match), trigger.excuse(why), match.events(), needsRecord);
+            }
+        }
+        history.settle(match.beginUs());
+        return true;
+    }
+
+    private boolean isSure(Match match) {
+        if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) {
+            return true;
+        }
+        return isSurelyBounded(match, match.beginUs() - 1)
+                && isSurelyBounded(match, match.endUs())
+                && surelyLasted(match);
+    }
+
+    /** A settled match is named by its beginning. If a late step moved that, the rest would pass for another match. */
+    private boolean surelyBegan(Match match) {
+        return timeline.tracks.isEmpty()
+                || timeline.isOnOneBag
+                || timeline.truth.holds(match.beginUs(), track -> track.isUnheardAt(match.beginUs()));
+    }
+
+    /** Whether no late step or blind line can join the match to another at this time, which is just outside it. */
+    private boolean isSurelyBounded(Match match, long atUs) {
+        Predicate<LineHistory> isUnknown = track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs);
+        return atUs < timeline.horizonUs()
+                || !match.events().isEmpty()
+                || timeline.tracks.stream().noneMatch(isUnknown)
+                || !timeline.truth.mayHold(atUs, isUnknown);
+    }
+
+    /** Only the steady clock proves a length. It misses an outage, but the date can jump, and would add the outage to a guessed end too. */
+    private boolean surelyLasted(Match match) {
+        boolean anyLengthWillDo = isInheritedDebt(match);
+        NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
+        Long sinceUs = null;
+        for (long atUs : times) {
+            long untilUs = Objects.requireNonNullElse(times.higher(atUs), match.endUs());
+            if (!timeline.truth.holds(
+                    atUs,
+                    track -> track.isUnheardAt(untilUs - 1)
+                            || mayEndTooSoon(track, match, untilUs)
+                            || isUnknown(track, match, atUs))) {
+                sinceUs = null;
+                continue;
+            }
+            sinceUs = sinceUs != null ? sinceUs : atUs == match.beginUs() ? timeline.beganUs(match) : atUs;
+            if (dwellUs == 0 || anyLengthWillDo || untilUs - sinceUs >= dwellUs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a late date may hide that the line failed before this time, and before the match's timer ran out. */
+    private boolean mayEndTooSoon(LineHistory track, Match match, long untilUs) {
+        return track.mayFailEarlyAt(Math.min(untilUs - 1, timeline.beganUs(match) + dwellUs));
+    }
+
+    /** Whether no answer can tell any more what the line showed at this time of a match. */
+    private boolean isUnknown(LineHistory track, Match match, long atUs) {
+        Step step = track.at(atUs);
+
+        long fromUs = Math.max(atUs, Math.min(timeline.beganUs(match), match.endUs() - 1));
+        return step.isUnobserved()
+                || track.isBlindAt(atUs)
+                || track.mayFailEarlyAt(atUs)
+                || (!timeline.isOnOneBag
+                        && (step.isGuess()
+                                || (track.isForgottenAt(fromUs)
+                                        && !(timeline.isHead(match) && track.stepsAt(match.endUs())))));
+    }
+
+    /** In a match that is settled, a takeover may be a new one. While that lasts, a {@code safety} rule fires for it instead. False while it is open. */
+    private boolean judge(Takeover takeover) {
+        Match match = timeline.matchAt(takeover.atUs());
+        if (match == null || !takeover.mayBeANewMatch()) {
+            return true;
+        }
+        boolean isSettledBefore = history.settledWithin(match.beginUs(), takeover.atUs()) != null;
+        boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
+        if (isSettledAfter && !isSettledBefore && takeover.before() == LineHistory.Watch.BLIND) {
+            judgeWhatCameBefore(match, takeover);
+        }
+        if (isSettledAfter || !isSettledBefore) {
+            return isSettledAfter || takeover.before() != LineHistory.Watch.BLIND;
+        }
+        if (stage == Stage.MAY_WAIT && inquiries.awaitsCarrier(takeover, false)) {
+            return false;
+        }
+        if (takeover.lasts() && stage == Stage.MAY_WAIT && rule.priority() == Priority.SAFETY) {
+            return history.commitIn(match) == null;
+        }
+        long lastedUs = Math.min(takeover.untilUs(), context.steadyUs()) - takeover.atUs();
+        if (takeover.lasts() && history.commitIn(match) == null) {
+            return true;
+        }
+        if (lastedUs < Math.max(dwellUs, takeover.before() == LineHistory.Watch.BLIND ? FIRST_READING_US : 0)) {
+            return !takeover.lasts();
+        }
+        String doubt = "the match before it may have ended while ";
+        if (takeover.before() == LineHistory.Watch.OBSERVED
+                && takeover.awaited().equals(takeover.carriers())) {
+            lacksAnswers(doubt, takeover.unheard(), true);
+        } else {
+            failures.mayHaveMissed(rule, doubt + FailureLog.wentUnheard(takeover.unheard()), takeover.unheard(), true);
+        }
+        history.settle(takeover.atUs());
+        return true;
+    }
+
+    /** An edit cuts the questions short, so it blames only the devices that are known to be out of touch. */
+    private void lacksAnswers(String doubt, List<String> asked, boolean needsRecord) {
+        List<String> silent = stage == Stage.RULE_IS_GOING
+                ? asked.stream()
+                        .filter(bag -> trigger.firings.watermarks.wasLostBy(bag, Long.MAX_VALUE))
+                        .toList()
+                : asked;
+        String cause = silent.isEmpty()
+                ? "its other lines had yet to be heard, and the rule was changed before they were"
+                : FailureLog.wentUnheard(silent);
+        failures.mayHaveMissed(rule, doubt + cause, silent, needsRecord);
+    }
+
+    /** A commit after a blind time may not be for the match that was due before it. */
+    private void judgeWhatCameBefore(Match match, Takeover takeover) {
+        if (takeover.joiner().at(takeover.atUs() - 1).atUs() - timeline.beganUs(match) >= dwellUs) {
+            failures.mayHaveMissed(
+                    rule,
+                    "its match may have ended and begun again while " + FailureLog.wentUnheard(takeover.unheard()),
+                    takeover.unheard(),
+                    !history.wasAttempted(match));
+            history.settle(match.beginUs());
+        }
+    }
+
+    private void tellOfRepeats(Match match) {
+        NavigableSet<Long> firsts = history.firstsIn(match);
+        if (firsts.size() < 2) {
+            return;
+        }
+        List<Takeover> doubts = ambiguousMatches.open().stream()
+                .filter(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())
+                .toList();
+        doubts.forEach(inquiries::askAfterRepeat);
+        if (doubts.isEmpty()) {
+            failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
+            firsts.headSet(firsts.last()).clear();
+            history.touch();
+        }
+    }
+
+    private String enderOf(Match match) {
+        return timeline.tracks.stream()
+                .filter(track -> track.stepsAt(match.endUs()))
+                .map(LineHistory::bag)
+                .findFirst()
+                .orElse(trigger.changed);
+    }
+
+    private List<String> bagsOf(Predicate<LineHistory> lines) {
+        return timeline.tracks.stream()
+                .filter(lines)
+                .map(LineHistory::bag)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,116 @@
+package org.rouse.shard.home;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.rouse.shard.proto.Progress;
+
+/**
+ * What one transaction does so as not to wake devices for a round that then fails at a late step. It starts hasty, since a
+ * counter that is bound early is held while the radio works.
+ */
+final class RetryPolicy {
+    private final LateFailures lateFailures;
+    private final TransactionSpec work;
+    private boolean rehearsesAll;
+
+    /**
+     * A late line has failed that cannot be rehearsed, or whose tuple went to a transaction that came after its rehearsal.
+     * Left late, it would have each try wake the devices in vain.
+     */
+    private boolean bindsAllEarly;
+
+    private boolean probes;
+
+    /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
+    private int differences;
+
+    private SearchLockRequests searchLocks = SearchLockRequests.NONE;
+
+    /** A search has had to start again though its bags were still. Writers are not kept waiting for another. */
+    private boolean stilledInVain;
+
+    RetryPolicy(LateFailures lateFailures, TransactionSpec work) {
+        this.lateFailures = lateFailures;
+        this.work = work;
+    }
+
+    /** Whether every late line is rehearsed before any device is woken, as it is once one of them has failed. */
+    boolean rehearsesAll() {
+        return rehearsesAll;
+    }
+
+    boolean bindsAllEarly() {
+        return bindsAllEarly
+                || differences > 0
+                || !searchLocks.bags().isEmpty()
+                || (probes && lateFailures.hasAny(work));
+    }
+
+    /** Whether the transaction has met an open breaker, so that each round begins with a probe. A late line is probed by binding it early. */
+    boolean probes() {
+        return probes;
+    }
+
+    /** Beginning again at once would then only spin. */
+    boolean keepsFindingDifferences() {
+        return differences > 1;
+    }
+
+    /** The bags that a round of this course asks to be kept still. */
+    List<String> stills(Program course) {
+        return stilledInVain || (searchLocks.forElse() && course == work.program()) ? List.of() : searchLocks.bags();
+    }
+
+    void lostARound(Program course) {
+        stilledInVain |= !stills(course).isEmpty();
+    }
+
+    void searchWasUndone(List<RefutedRound> refutations, Program course, Predicate<String> isDevice) {
+        searchLocks = searchLocks.after(refutations, course != work.program(), isDevice);
+    }
+
+    void readingUndidSearch(List<RefutedRound> refutations) {
+        searchLocks = searchLocks.afterAReading(refutations);
+    }
+
+    /** The search of {@code do} would be as long as the trial's was. If the trial passes, {@code do} follows it. */
+    Program firstCourse() {
+        Program trial = work.program().fallback;
+        return searchLocks.turned() && trial != null && trial.turned != null ? trial.turned : work.program();
+    }
+
+    Program inItsOrder(Program course) {
+        return searchLocks.turned() && course.turned != null ? course.turned : course;
+    }
+
+    /** Stops keeping bags still while the transaction waits, since it may be waiting for one of their writers. */
+    void waits() {
+        searchLocks = SearchLockRequests.NONE;
+    }
+
+    /** A search that takes over half the deadline has no time to start again, so the next attempt begins where this one ends. */
+    void ranOutOfTime() {
+        if (differences > 0 && !stilledInVain) {
+            work.program().leftOver = searchLocks;
+        }
+    }
+
+    void takeWhatWasLeftOver() {
+        if (!work.program().leftOver.bags().isEmpty()) {
+            searchLocks = work.program().leftOver;
+            work.program().leftOver = SearchLockRequests.NONE;
+        }
+    }
+
+    void metAnOpenBreaker() {
+        probes = true;
+    }
+
+    void stopped(Script script, Progress why, int step, boolean hadAskedForVotes) {
+        boolean rehearsedInVain = rehearsesAll && step >= script.early() && hadAskedForVotes;
+        bindsAllEarly |=
+                why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());
+        rehearsesAll |= step >= script.early();
+        differences += why.getFailedRoundDiffers() ? 1 : 0;
+    }
+}

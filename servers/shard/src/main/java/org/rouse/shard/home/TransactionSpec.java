@@ -1,0 +1,126 @@
+package org.rouse.shard.home;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Line;
+import org.rouse.shard.leading.ErrorSource;
+import org.rouse.shard.proto.Decided;
+import org.rouse.tuples.Value;
+
+/**
+ * What one transaction is to do, and for whom.
+ *
+ * @param pinned variables that a rule's match has already bound
+ * @param sinceWallUs when its match began, or when the client asked
+ * @param cause the rule or key, and what a commit should mark
+ */
+public record TransactionSpec(
+        Program program,
+        Map<String, Value> pinned,
+        Urgency urgency,
+        Duration deadline,
+        long sinceWallUs,
+        Decided cause,
+        Owner owner) {
+
+    /** The rule or client that started a transaction. */
+    public interface Owner {
+        /** Hears that the transaction's early lines are bound, or have been let go again. */
+        default void bindingChanged() {}
+
+        /** Whether the owner is a rule that follows a state, so that a later firing does the work of those that were left out. */
+        default boolean isOnReadings() {
+            return false;
+        }
+
+        /** How many firings in a row, each set off by the one before, have led to it. Empty unless it is a rule. */
+        default OptionalInt cascade() {
+            return OptionalInt.empty();
+        }
+
+        /** Whether {@link #cascade} can be trusted. A change of leader may have cut it short. */
+        default boolean isCountWhole() {
+            return true;
+        }
+
+        /** The cause to which a rule's use of batteries is charged. An edit makes another, which the old one's failures do not hold back. */
+        default OptionalInt cause() {
+            return OptionalInt.empty();
+        }
+
+        /** What to log with its commit, now that its variables have turned out so. */
+        default Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
+            return cause;
+        }
+
+        /** The commit's outcome, with any doubt that it is the first of its match. */
+        default Decision.Builder withDoubt(Decision.Builder commit) {
+            return commit;
+        }
+
+        /** What is set aside if its transaction meets an internal error. */
+        default @Nullable ErrorSource culprit() {
+            return null;
+        }
+
+        /** The {@code safety} rule whose commit this work follows up, if there is one. */
+        default Optional<String> actsFor() {
+            return Optional.empty();
+        }
+
+        /** A hold or an interlock has stopped one of its rounds. */
+        default void keptWaiting() {}
+
+        /** What holds have done to a rule's matches, in this attempt or in earlier ones. */
+        default @Nullable HeldUp heldUp() {
+            return null;
+        }
+
+        /** Whether the work may change what a derived bag shows. */
+        default boolean derives() {
+            return false;
+        }
+
+        /** Whether the work ranks as older than any other. That is only for rare work that needs no device. */
+        default boolean ranksFirst() {
+            return false;
+        }
+
+        /** Asked just before it would commit. */
+        default boolean stillWants() {
+            return true;
+        }
+
+        /** Hears that the decision has been recorded, though not yet committed. It is null if there was nothing to record. */
+        void ended(HomeTransaction transaction, @Nullable Decision decision);
+    }
+
+    /** Equal for the attempts whose failures count together against a battery. */
+    int causeOn(List<Line> lines) {
+        if (isRule()) {
+            return owner.cause().orElse(cause.getDecision().getRule().hashCode());
+        }
+        return 31 * lines.stream().map(Line::bag).distinct().toList().hashCode() + urgency.getNumber();
+    }
+
+    int causeOfAllCourses() {
+        return causeOn(program.actions);
+    }
+
+    @Nullable
+    ErrorSource culprit() {
+        return isRule() ? owner.culprit() : new ErrorSource.Client(cause);
+    }
+
+    /** Whether no client waits for it: it is a firing, or a follow-up. */
+    boolean isRule() {
+        return !cause.getDecision().hasKey();
+    }
+}

@@ -1,0 +1,247 @@
+package org.rouse.shard.participant;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.WiredSpecs;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.interlock.JoinOrder;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
+
+/**
+ * Which devices could vote now. One that could not is sought alone, with nothing held and nobody else woken. All of
+ * this is the leader's guesswork, and is learnt again after an election.
+ */
+final class Reachability {
+    private static final long PROBE_EVERY_US = 4_000_000;
+    /** A device has to stay attentive at least this long for a round to be worth starting. */
+    private static final long ROUND_US = 500_000;
+
+    private static final long RENEW_BELOW_US = 5_500_000;
+    private static final int MEETING_SLACK_MS = 1_000;
+
+    private final LeaderContext context;
+    private final Cells cells;
+    private final DeviceOrders orders;
+    private final Map<String, Long> silentSince = new LinkedHashMap<>();
+    private final Map<String, Long> attentiveUntil = new HashMap<>();
+    private final Map<String, Long> probed = new HashMap<>();
+    private final Map<String, Long> answered = new HashMap<>();
+    private final Map<String, Long> askedToJoin = new HashMap<>();
+    private final JoinOrder joinOrder;
+    private final UnansweredDevices unanswered = new UnansweredDevices();
+    private final Pings pings = new Pings();
+    private final WindowSearches searches = new WindowSearches();
+
+    Reachability(LeaderContext context, Cells cells, DeviceOrders orders) {
+        this.context = context;
+        this.cells = cells;
+        this.orders = orders;
+        joinOrder = new JoinOrder(context);
+    }
+
+    /**
+     * Whether an interlock keeps the device from joining, and these effects only give it commands that let it join. It cannot vote
+     * before it has joined, so its recent request to join stands for its vote, and its snapshot carries the commands.
+     */
+    boolean joinsBy(Branch branch, DeviceSpec device, List<Effect> effects) {
+        Long askedUs = askedToJoin.get(device.getName());
+        if (askedUs == null || context.steadyUs() - askedUs > PROBE_EVERY_US || !joinOrder.waits(device.getName())) {
+            return false;
+        }
+        List<Effect> own = effects.stream()
+                .filter(effect -> effect.bag().equals(device.getName()))
+                .toList();
+        return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Claim)
+                && joinOrder.wouldAdmit(
+                        device.getName(),
+                        own.stream()
+                                .map(effect -> Ops.op(effect, 0, branch.urgency))
+                                .toList());
+    }
+
+    void keptFromJoining(DeviceSpec device) {
+        askedToJoin.put(device.getName(), context.steadyUs());
+        context.wakeups().signal(device.getName());
+    }
+
+    /** Seeks those of the devices that could not vote now, and says why the branch must wait; or null. */
+    @Nullable
+    Progress seek(Branch branch, List<DeviceSpec> devices) {
+        Progress.Builder wait = null;
+        for (DeviceSpec device : devices) {
+            String absence = absence(device);
+            if (absence != null) {
+                probe(device, branch.urgency);
+                wait = wait != null ? wait : unready(branch, device, absence);
+            }
+        }
+        if (wait != null || branch.request.getMeetsNobody()) {
+            return wait == null ? null : wait.build();
+        }
+        for (DeviceSpec device : devices) {
+            if (summon(device, branch.urgency)) {
+                wait = wait != null ? wait : unready(branch, device, "the device has not been met in its window");
+                wait.setPatienceMs(Math.max(wait.getPatienceMs(), 2 * device.getWakePeriodMs() + MEETING_SLACK_MS));
+            }
+        }
+        return wait == null ? null : wait.build();
+    }
+
+    /** Seeks the device if it could not vote now, and returns whether that is so. */
+    boolean seekIfAbsent(DeviceSpec device, Urgency urgency) {
+        boolean absent = absence(device) != null;
+        if (absent) {
+            pings.forget(device.getName());
+            probe(device, urgency);
+        }
+        return absent;
+    }
+
+    /** Whether the device has answered a ping promptly since this time. One without a wake-up receiver cannot be timed, and passes. */
+    boolean answersPromptly(DeviceSpec device, Urgency urgency, long sinceUs) {
+        Pings.Result result = device.getOnDemand() && !WiredSpecs.isWired(device)
+                ? pings.test(device, sinceUs, context.steadyUs())
+                : Pings.Result.PROMPT;
+        if (result == Pings.Result.DUE) {
+            probed.remove(device.getName());
+            context.batteryAdmission().pinged(device);
+        }
+        if (result == Pings.Result.DUE || result == Pings.Result.AWAITED) {
+            probe(device, urgency);
+        }
+        return result == Pings.Result.PROMPT;
+    }
+
+    /** Seeks the device, and returns true, if it listens only in its windows and is not attentive. */
+    private boolean summon(DeviceSpec device, Urgency urgency) {
+        return summon(device, urgency, ROUND_US);
+    }
+
+    /** While others are awaited, a device that has been met must be told to stay before it goes back to its windows. */
+    void keepAttentive(DeviceSpec device, Urgency urgency) {
+        summon(device, urgency, RENEW_BELOW_US);
+    }
+
+    private boolean summon(DeviceSpec device, Urgency urgency, long attentiveForUs) {
+        if (device.getOnDemand()
+                || attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE)
+                        > context.steadyUs() + attentiveForUs) {
+            return false;
+        }
+        probe(device, urgency);
+        return true;
+    }
+
+    void silent(DeviceSpec device) {
+        silentSince.putIfAbsent(device.getName(), context.steadyUs());
+    }
+
+    /** A part is let go that its device has never answered. */
+    void unanswered(NumberedPart part) {
+        unanswered.add(part.device.getName(), part.firstAskedUs, context.steadyUs());
+    }
+
+    void heard(DeviceSpec device) {
+        pings.heard(device.getName(), context.steadyUs());
+        searches.forget(device.getName());
+        boolean doubted = unanswered.forget(device.getName());
+        if (silentSince.remove(device.getName()) != null || doubted) {
+            probed.remove(device.getName());
+            context.wakeups().signal(device.getName());
+        }
+    }
+
+    /** When a device that an interlock names last answered a probe. */
+    long answeredUs(String device) {
+        return answered.getOrDefault(device, Long.MIN_VALUE / 2);
+    }
+
+    /** A gateway has only {@code presumed} it if it knows the device to be attentive, and has not heard it. */
+    void reachable(DeviceSpec device, int forMs, boolean presumed) {
+        if (!presumed && context.plan().interlocks().names(device.getName())) {
+            answered.put(device.getName(), context.steadyUs());
+        }
+        if (!device.getOnDemand()) {
+            attentiveUntil.put(device.getName(), forMs == 0 ? Long.MAX_VALUE : context.steadyUs() + forMs * 1000L);
+        }
+        if (forMs == 0 || forMs * 1000L > ROUND_US) {
+            probed.remove(device.getName());
+        }
+        context.wakeups().signal(device.getName());
+    }
+
+    /** A new gateway knows nothing of earlier probes and meetings. */
+    void sessionOpened(DeviceSpec device) {
+        attentiveUntil.remove(device.getName());
+        pings.forget(device.getName());
+        searches.forget(device.getName());
+        probed.remove(device.getName());
+        context.log().afterCommit(() -> context.wakeups().signal(device.getName()));
+    }
+
+    /** Silence goes with the hardware. A mere doubt is dropped. */
+    void rename(Map<String, String> renames) {
+        Map<String, Long> before = new HashMap<>(silentSince);
+        silentSince.keySet().removeAll(renames.keySet());
+        renames.forEach((from, to) -> {
+            silentSince.compute(to, (same, another) -> before.get(from));
+            unanswered.forget(from);
+            unanswered.forget(to);
+            pings.forget(from);
+            pings.forget(to);
+            answered.remove(from);
+            answered.remove(to);
+            askedToJoin.remove(to);
+        });
+    }
+
+    Map<String, Long> silentSince() {
+        return silentSince;
+    }
+
+    private @Nullable String absence(DeviceSpec device) {
+        if (cells.halted().containsKey(device.getCell())) {
+            return "its cell " + device.getCell() + " is halted";
+        }
+        if (cells.isAhead(device.getName())) {
+            return "it knows of transactions that the log lacks";
+        }
+        if (!cells.isServed(device.getCell())) {
+            return "no gateway serves its cell " + device.getCell();
+        }
+        if (context.state().device(device.getName()).incarnation() == 0) {
+            return "the device has never joined";
+        }
+        if (context.state().device(device.getName()).mustJoin()) {
+            return "the device has yet to join again";
+        }
+        return silentSince.containsKey(device.getName()) || unanswered.isInDoubt(device.getName())
+                ? "the device does not answer"
+                : null;
+    }
+
+    void probe(DeviceSpec device, Urgency urgency) {
+        Long lastUs = probed.get(device.getName());
+        boolean joined = context.state().device(device.getName()).incarnation() > 0;
+        if (joined && (lastUs == null || context.steadyUs() - lastUs >= PROBE_EVERY_US)) {
+            probed.put(device.getName(), context.steadyUs());
+            orders.probe(device, urgency);
+            if (!device.getOnDemand() && cells.reaches(device) && searches.probedInVain(device, context.steadyUs())) {
+                silent(device);
+            }
+        }
+    }
+
+    private static Progress.Builder unready(Branch branch, DeviceSpec device, String why) {
+        return branch.stop(Progress.Status.UNREADY, Reason.UNREACHABLE, device.getName(), why).toBuilder();
+    }
+}

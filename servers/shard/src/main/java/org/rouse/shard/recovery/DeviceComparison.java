@@ -1,0 +1,297 @@
+package org.rouse.shard.recovery;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.ConditionData;
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.Finding;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.messages.proto.Verb;
+import org.rouse.messages.proto.Vote;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Compared;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Numbered;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.Plan;
+import org.rouse.tuples.HoldTerms;
+
+/**
+ * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says. Each question is a part
+ * that only reads and is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
+ * A question ends all of its device's earlier parts, so it waits until they have been applied.
+ */
+final class DeviceComparison {
+    private static final int AT_ONCE_IN_A_CELL = 6;
+    private static final long PATIENCE_US = 10_000_000;
+
+    private final LeaderContext context;
+    private final Cells cells;
+    private final Predicate<DeviceSpec> hasOpenParts;
+    private final Map<String, ArrayDeque<Inquiry>> queuedByCell = new LinkedHashMap<>();
+    private final Map<String, Inquiry> running = new LinkedHashMap<>();
+    private final Set<Finding> findings = new LinkedHashSet<>();
+    private int agreeing;
+    private int waiting;
+
+    private static final class Inquiry {
+        final DeviceSpec device;
+        final ArrayDeque<DeviceOp> questions;
+        /** Zero until it has been asked. */
+        long number;
+
+        long untilUs;
+        boolean agrees = true;
+
+        Inquiry(DeviceSpec device, ArrayDeque<DeviceOp> questions) {
+            this.device = device;
+            this.questions = questions;
+        }
+    }
+
+    DeviceComparison(LeaderContext context, Cells cells, Predicate<DeviceSpec> hasOpenParts) {
+        this.hasOpenParts = hasOpenParts;
+        this.context = context;
+        this.cells = cells;
+        for (DeviceSpec device : context.plan().devices().values()) {
+            ArrayDeque<DeviceOp> questions = questions(device);
+            if (!context.state().device(device.getName()).fits()) {
+                findings.add(Finding.newBuilder()
+                        .setDevice(device.getName())
+                        .setKind(Finding.Kind.REFUSES)
+                        .build());
+            } else if (!questions.isEmpty()) {
+                waiting++;
+                queuedByCell
+                        .computeIfAbsent(device.getCell(), any -> new ArrayDeque<>())
+                        .add(new Inquiry(device, questions));
+            }
+        }
+        context.state()
+                .epoch()
+                .droppedHolds()
+                .forEach(hold -> findHeld(
+                        hold.getBag(), hold.getEntry().getTuple().getFields(0).getText()));
+        for (int started = 0; started < AT_ONCE_IN_A_CELL; started++) {
+            queuedByCell.keySet().forEach(this::startNext);
+        }
+    }
+
+    void writeTo(Mended.Builder answer) {
+        answer.setAgreeing(agreeing).setWaiting(waiting).addAllFindings(findings);
+    }
+
+    /** The roster's floor is above the question under way, so it needs a new number. */
+    void sessionOpened(DeviceSpec device) {
+        Inquiry inquiry = running.get(device.getName());
+        if (inquiry != null && inquiry.number > 0) {
+            ask(inquiry);
+        }
+    }
+
+    void heard(DeviceSpec device, GatewayItem item) {
+        Inquiry inquiry = running.get(device.getName());
+        if (inquiry == null) {
+            return;
+        }
+        if (item.hasJoin()) {
+            giveUp(inquiry, Finding.Kind.BLANK);
+        } else if (item.hasVote() && isAsking(device, item.getVote().getNumber())) {
+            answered(inquiry, item.getVote().getAnswer());
+        }
+    }
+
+    /** Whether the device's part with this number still awaits its answer. */
+    boolean isAsking(DeviceSpec device, long number) {
+        Inquiry inquiry = running.get(device.getName());
+        return inquiry != null && inquiry.number == number && number > 0;
+    }
+
+    void tick() {
+        for (Inquiry inquiry : List.copyOf(running.values())) {
+            if (context.steadyUs() >= inquiry.untilUs) {
+                giveUp(inquiry, Finding.Kind.UNHEARD);
+            } else if (inquiry.number == 0 && !hasOpenParts.test(inquiry.device)) {
+                ask(inquiry);
+            }
+        }
+    }
+
+    private ArrayDeque<DeviceOp> questions(DeviceSpec device) {
+        ArrayDeque<DeviceOp> questions = new ArrayDeque<>();
+        for (int index = 0; index < device.getPointsCount(); index++) {
+            PointSpec.Role role = device.getPoints(index).getRole();
+            if (role != PointSpec.Role.ACTUATOR && role != PointSpec.Role.SLOT) {
+                continue;
+            }
+            DeviceOp.Builder op = DeviceOp.newBuilder().setPoint(index);
+            List<DeviceOp> reads = context.state().shardBags().entries(device.getName()).stream()
+                    .filter(entry -> Plan.pointIndex(device, entry.tuple().get(0)) == op.getPoint())
+                    .map(entry -> op.setCondition(ConditionData.newBuilder()
+                                    .setKind(ConditionData.Kind.EQUAL)
+                                    .setOperand(Protos.data(entry.tuple().get(1))))
+                            .build())
+                    .distinct()
+                    .toList();
+            questions.addAll(reads.isEmpty() ? List.of(op.setVerb(Verb.NONE).build()) : reads);
+            if (role == PointSpec.Role.ACTUATOR) {
+                questions.add(DeviceOp.newBuilder()
+                        .setPoint(index)
+                        .setEvent(digestOfHolds(device, device.getPoints(index)))
+                        .build());
+            }
+        }
+        return questions;
+    }
+
+    /** Of those that resuming would give it, and a momentary point is given none. */
+    private long digestOfHolds(DeviceSpec device, PointSpec point) {
+        return HoldTerms.digest(point.getMomentary() ? LongStream.empty() : longHolds(device, point));
+    }
+
+    private LongStream longHolds(DeviceSpec device, PointSpec point) {
+        return context.state().device(device.getName()).holds().stream()
+                .filter(hold -> ActuatorHolds.point(hold).equals(point.getName())
+                        && ActuatorHolds.outlastsAJoin(hold, context.steadyUs()))
+                .mapToLong(ActuatorHolds::id);
+    }
+
+    private void startNext(String cell) {
+        Inquiry inquiry = queuedByCell.getOrDefault(cell, new ArrayDeque<>()).poll();
+        if (inquiry != null) {
+            running.put(inquiry.device.getName(), inquiry);
+            if (hasOpenParts.test(inquiry.device)) {
+                awaitAnswer(inquiry);
+            } else {
+                ask(inquiry);
+            }
+        }
+    }
+
+    private void awaitAnswer(Inquiry inquiry) {
+        DeviceSpec device = inquiry.device;
+        inquiry.untilUs =
+                context.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
+    }
+
+    private void ask(Inquiry inquiry) {
+        DeviceSpec device = inquiry.device;
+        inquiry.number = context.state().device(device.getName()).nextNumber();
+        awaitAnswer(inquiry);
+        context.log()
+                .record(Fact.newBuilder()
+                        .setNumbered(Numbered.newBuilder()
+                                .addParts(PartId.newBuilder()
+                                        .setDevice(device.getName())
+                                        .setNumber(inquiry.number))));
+        send(inquiry);
+    }
+
+    /** The floor also ends the locks of a past that the log has lost. */
+    private void send(Inquiry inquiry) {
+        ShardItem.Builder item = ShardItem.newBuilder()
+                .setFloor(inquiry.number)
+                .setPrepare(Prepare.newBuilder()
+                        .setNumber(inquiry.number)
+                        .addOps(context.state().device(inquiry.device.getName()).onDevice(inquiry.questions.element()))
+                        .setEffort(Effort.newBuilder()
+                                .setTransaction(context.uniqueId())
+                                .setWidth(1)));
+        context.log().afterCommit(() -> cells.send(inquiry.device, item));
+    }
+
+    private void answered(Inquiry inquiry, Vote.Answer answer) {
+        DeviceOp question = inquiry.questions.remove();
+        boolean isOfHolds = question.getEvent() != 0;
+        PointSpec point = inquiry.device.getPoints(question.getPoint());
+        boolean endsAHoldUntold = isOfHolds
+                && answer == Vote.Answer.REFUSED
+                && point.getMomentary()
+                && longHolds(inquiry.device, point).findAny().isPresent();
+        if (answer == Vote.Answer.NOK || endsAHoldUntold) {
+            differs(inquiry, question);
+        } else if (answer != Vote.Answer.OK && !(isOfHolds && answer == Vote.Answer.REFUSED)) {
+            // A device that has just answered for the value, and refuses only the holds, has firmware that cannot tell
+            // them.
+            giveUp(inquiry, Finding.Kind.REFUSES);
+            return;
+        }
+        if (inquiry.questions.isEmpty()) {
+            finish(inquiry);
+        } else {
+            ask(inquiry);
+        }
+    }
+
+    private void differs(Inquiry inquiry, DeviceOp question) {
+        PointSpec point = inquiry.device.getPoints(question.getPoint());
+        ValueData asked = question.getCondition().getOperand();
+        if (question.getEvent() != 0) {
+            inquiry.agrees = false;
+            findHeld(inquiry.device.getName(), point.getName());
+        } else if (point.getMomentary() && question.getVerb() == Verb.RD && !asked.equals(point.getInitial())) {
+            // Resuming gives it its value at rest, and not its last command.
+            DeviceOp.Builder atRest = question.toBuilder();
+            atRest.getConditionBuilder().setOperand(point.getInitial());
+            inquiry.questions.addFirst(atRest.build());
+        } else {
+            inquiry.agrees = false;
+            Finding.Builder finding =
+                    Finding.newBuilder().setDevice(inquiry.device.getName()).setPoint(point.getName());
+            findings.add((question.getVerb() == Verb.RD ? finding.setStored(asked) : finding).build());
+        }
+    }
+
+    private void findHeld(String device, String point) {
+        findings.add(Finding.newBuilder()
+                .setDevice(device)
+                .setKind(Finding.Kind.HELD)
+                .setPoint(point)
+                .build());
+    }
+
+    private void giveUp(Inquiry inquiry, Finding.Kind kind) {
+        inquiry.agrees = false;
+        findings.add(Finding.newBuilder()
+                .setDevice(inquiry.device.getName())
+                .setKind(kind)
+                .build());
+        finish(inquiry);
+    }
+
+    private void finish(Inquiry inquiry) {
+        if (inquiry.number > 0) {
+            ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number);
+            context.log().afterCommit(() -> cells.send(inquiry.device, release));
+        }
+        running.remove(inquiry.device.getName());
+        waiting--;
+        agreeing += inquiry.agrees ? 1 : 0;
+        String name = inquiry.device.getName();
+        if (context.plan().interlocks().names(name)) {
+            boolean keepsItsHolds = context.state().epoch().droppedHolds().stream()
+                    .noneMatch(hold -> hold.getBag().equals(name));
+            context.log()
+                    .record(Fact.newBuilder()
+                            .setCompared(
+                                    Compared.newBuilder().setDevice(name).setAgrees(inquiry.agrees && keepsItsHolds)));
+        }
+        startNext(inquiry.device.getCell());
+    }
+}

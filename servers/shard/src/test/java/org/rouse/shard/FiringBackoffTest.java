@@ -1,0 +1,66 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
+
+class FiringBackoffTest {
+    private static final String FOLLOW = "rule r; when; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 1); end";
+
+    @ParameterizedTest
+    @ValueSource(ints = {61, 75, 100, 190, 600})
+    void aDoorServesItsNextBadgeWithinTenSecondsOfAnOutagesEnd(int outageS) {
+        TestCampus campus = new TestCampus(
+                "rule r; deadline 25s; when; get a/reader (\"v\", ?id); do; put a/lamp (\"v\", ?id); end");
+        campus.gateway("a").mute.add("a/lamp");
+        for (int second = 0; second < outageS; second++) {
+            campus.gateway("a").sample("a/reader", second);
+            campus.pass(1_000);
+        }
+        campus.gateway("a").mute.clear();
+        campus.gateway("a").sample("a/reader", 1_000);
+        campus.pass(10_000);
+
+        assertThat(campus.tuples("a/lamp")).containsExactly("(\"v\", 1000)");
+    }
+
+    @Test
+    void aRuleThatHasFailedForAnHourIsBackWithinTenSeconds() {
+        TestCampus campus = new TestCampus(FOLLOW);
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(3_600_000);
+        for (int seen = campus.decisions.size(); campus.decisions.size() == seen; ) {
+            campus.pass(100);
+        }
+        campus.gateway("a").mute.clear();
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("r")).endsWith(Outcome.COMMITTED);
+    }
+
+    @Test
+    void attemptsThatRunOutOfTimeTogetherComeBackApartAndNotAtOnce() {
+        TestCampus campus = new TestCampus(IntStream.range(0, 10)
+                .mapToObj(index -> FOLLOW.replace("rule r", "rule r" + index))
+                .toArray(String[]::new));
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(5_100);
+        long failedUs = campus.decisions.get(0).getProposedUs();
+        campus.gateway("a").mute.clear();
+        campus.pass(5_000);
+
+        List<Long> retriedUs = campus.decisions.stream()
+                .filter(decision -> decision.getOutcome() == Outcome.COMMITTED)
+                .map(Decision::getBegunUs)
+                .toList();
+        assertThat(retriedUs).hasSize(10).doesNotHaveDuplicates().allMatch(atUs -> atUs - failedUs > 1_000_000);
+    }
+}

@@ -1,0 +1,49 @@
+package org.rouse.cli.recovery;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Maintenance;
+import org.rouse.wire.HardwareId;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "replace", description = "Shut out a device's unit for good, and let the next one join in its place.")
+@SuppressWarnings("NullAway.Init")
+public final class ReplaceCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DEVICE")
+    private String device;
+
+    @Option(names = "--unit", paramLabel = "N", description = "The new unit's number. Else one more than the present.")
+    private @Nullable Integer given;
+
+    @Mixin
+    private WhyOption why;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        Maintenance maintenance = why.client(cluster).maintenance();
+        int unit = given != null ? given : maintenance.unit(device) + 1;
+        maintenance.replace(device, unit);
+        String hardwareId = "%016x".formatted(HardwareId.of(device, unit));
+        output.result(
+                Map.of("device", device, "unit", unit, "hardware_id", hardwareId),
+                () -> "Earlier units of " + device + " are shut out. Install unit " + unit + " with the hardware id "
+                        + hardwareId + " and the keys that 'rouse keys " + device
+                        + "' now gives; it is restored when it joins.");
+        return Exit.FINE;
+    }
+}
