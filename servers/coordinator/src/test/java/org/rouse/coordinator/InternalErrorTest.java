@@ -264,7 +264,7 @@ class InternalErrorTest {
     @Test
     void anErrorThatRepeatsInAVitalDutyHaltsItsBuildingWhichSaysWhyAndComesBackByItself() {
         apply(RULE);
-        cluster.plantedError = stack -> stack.contains("Sweeps.tick");
+        cluster.plantedError = stack -> stack.contains("BranchExpiry.tick");
         cluster.clock.advance(45 * SECOND_US);
         CompletableFuture<ShardReply> reply = cluster.submit(1, "b1", "k1", "put b1/notes (3)");
         assertThat(ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
@@ -296,7 +296,7 @@ class InternalErrorTest {
     @Test
     void aReplicaThatCannotApplyACommittedFactStillStops() {
         apply("");
-        cluster.plantedError = stack -> stack.contains("Ledger.apply");
+        cluster.plantedError = stack -> stack.contains("CommittedState.apply");
 
         assertThatThrownBy(() -> decide("k1", "put b1/notes (1)")).hasMessageContaining("This node has stopped");
     }
@@ -311,7 +311,7 @@ class InternalErrorTest {
     }
 
     private static boolean isInAForeignBranch(List<String> stack) {
-        return stack.containsAll(List.of("ShardLeader.fromShard", "Admission.admit")) && !stack.contains("Share.ask");
+        return stack.containsAll(List.of("ShardLeader.fromShard", "Admission.admit")) && !stack.contains("BranchHandle.ask");
     }
 
     private void assertOneErrorOf(String subject) {

@@ -67,7 +67,7 @@ public record FlashLayout(int boards) {
                 .fixed(changes.length, checkpointLengthBytes())
                 .bytes(changes);
         if (out.size() + CHECKSUM_BYTES > slotBytes()) {
-            throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in Room");
+            throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in RamBudget");
         }
         return out.fixed(checksum(position, changes), CHECKSUM_BYTES).toArray();
     }
