@@ -311,7 +311,8 @@ class InternalErrorTest {
     }
 
     private static boolean isInAForeignBranch(List<String> stack) {
-        return stack.containsAll(List.of("ShardLeader.fromShard", "Admission.admit")) && !stack.contains("BranchHandle.ask");
+        return stack.containsAll(List.of("ShardLeader.fromShard", "Admission.admit"))
+                && !stack.contains("BranchHandle.ask");
     }
 
     private void assertOneErrorOf(String subject) {
