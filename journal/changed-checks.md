@@ -250,3 +250,15 @@ demo checks or the planted bugs. No test was deleted or switched off. It ran the
 | `test_audit` looks an alarm's id up | As strict. Its other test had the same fixed id, and now looks it up too. |
 | `ReactorTest`: gathering goes by messages | As strict. The two assertions moved to a test of their own. |
 | `TestCluster`, `test_docs` | New abilities, more pages, and the same assertions. |
+
+## Checks changed after f5ccb033
+
+These were read as diffs, up to 77a8f550.
+
+| change | verdict |
+|---|---|
+| `AlarmOfAMatch` counts each match's commits under its first text | Stricter. It judges only sums once a run has had any fault, even one that ended long before. |
+| `AlarmsKept` sums the alarms of a rule that an edit added | Justified, since a count for each text is wrong for such a rule on readings. It is looser for an added rule that takes events: the record lacks the rule, so counts that move between texts which differ only in numbers go unseen. |
+| `LimitAlarmTest` mutes the sensor between two late readings, and its gateway answers every probe | As strict, with the same assertions and two more tests. The fixture would otherwise answer a probe without the reading that it still holds. That a real sensor sends it is assumed here, and not shown. |
+| 89dda922: `LinkTest`, `ScriptedPeersTest`, `TestLog` | Each only adds assertions. The bounds for a dead leader stay beside those for a live one. |
+| `SimulatedController` reports a relinquish that uncovers another writer's value as a change | Justified, since Rouse did not write that value. Such a relinquish is no longer judged as a write, so its moment is not checked. Erasing the other's value is newly checked. |

@@ -584,3 +584,17 @@ have five coordinators and the peak's rate in each cell.
 |---|---|---|
 | 25e43f76 | `--peak --blackouts --seed 73001`, on 32 idle cores | 48 passed, and `rejoins-in-time` failed: 10.2 and 11.6 s after a power cut of all. Each node replayed its followers one at a time. |
 | with the followers replayed together | the same, beside two small clusters | 49 passed |
+
+## Scopes and expiry
+
+Guests get a token every 2 s, with drawn roles and a life of 3 to 7 s. They send each request once, to any coordinator, in and out of scope and on both sides of the expiry.
+Their commits are judged with all others. Answers are searched for the name of any bag outside the scope, so a leak of a value alone is left to `test_people`.
+
+The first judge gave a stream a second to end, and two runs passed. The manual gives it none. Without that second, the same records had 31 and 7 outcomes that were asked for after the
+token's end, since a stream looked at its token only every 250 ms. It now also looks before it sends outcomes.
+
+| seed | run | result |
+|---|---|---|
+| 74101 | From 0.3.0, `--mixed`, 6 cells; no guests | 49 passed |
+| 74102 | As in `.ci/run` | 51 passed; `tokens-expire` fails without the second |
+| 74103 | The same, without lasting faults | 51 passed; `tokens-expire` fails without the second |

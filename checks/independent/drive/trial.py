@@ -18,6 +18,7 @@ from .client import Client
 from .clocks import NOTICED_S, Clocks
 from .cluster import ROUSE, Cluster
 from .faults import Faults
+from .guests import Guests
 from .node import Stuck, wait_until
 from .ordeals import MEMBERS, Ordeals
 from .stock import Stock
@@ -160,7 +161,8 @@ class Trial:
         for plant, kind in itertools.product(campus.plants, ("sun", "sky")):
             chance = self._random(f"{plant.name}/{kind}")
             load.append(self._spawn(drift, plant, kind, self._cluster, chance, self._record, self._stop_load))
-        return load
+        guests = Guests(self._cluster, campus, self._record, self._stop_load)
+        return load + [self._spawn(job, self._random(f"guests {job.__name__}")) for job in (guests.issue, guests.ask, guests.listen)]
 
     def _tell_progress(self):
         fired = 0

@@ -64,6 +64,7 @@ class History:
         self.guarded = min((entry["t"] for entry in self.all("hold-guard")), default=math.inf)  # Cluster version 4.
         self.initial = {tuple(item) for item in self.site["initial"]}
         self.requests = {entry["key"]: entry for entry in self.all("request")}
+        self.guest_requests = {entry["key"]: entry for entry in self.all("guest") if "key" in entry}
         self.stimuli = {(entry["device"], *entry["tuple"]): entry for entry in self.all("stimulus")}
         self.final = {entry["bag"]: entry["tuples"] for entry in self.all("final")}
         self._listed = {entry["bag"]: (entry["sent"], entry["t"]) for entry in self.all("final")}
@@ -106,6 +107,8 @@ class History:
         key, rule = body.get("key"), body.get("rule")
         if key in self.requests:
             lines, start = self.requests[key]["lines"].split("\n"), self.requests[key]["t"]
+        elif key in self.guest_requests:
+            lines, start = self.guest_requests[key]["lines"].split("\n"), self.guest_requests[key]["sent"]
         elif rule == END_OF_HOLD:
             lines, start = ['release {} ("{}")'.format(*item) for _, item in ops], -math.inf
         else:

@@ -6,7 +6,7 @@ import traceback
 
 from . import (
     alarms, audit, backups, batteries, bounds, cases, devices, holds, interlocks, keys, missed, order, progress, reports, rules,
-    sent, service, stages, stale, together, trends, tuples, upkeep,
+    scopes, sent, service, stages, stale, together, trends, tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -31,10 +31,10 @@ NEED_AN_END = {
     sent.sent_values_arrive, bounds.locks_end, rules.no_match_forgotten, missed.no_silent_miss, stages.then_order,
     holds.highest_hold_wins, holds.long_hold_lasts,
 }
-# Only drills give the evidence for these, so a run without that kind of entry has no verdict on them.
-OF_DRILLS = {
+# Only drills or guests give the evidence for these, so a run without that kind of entry has no verdict on them.
+NEED_AN_ENTRY = {
     together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall",
-    interlocks.interlocks_hold: "interlocked",
+    interlocks.interlocks_hold: "interlocked", scopes.scopes_hold: "guest token", scopes.tokens_expire: "guest token",
 }
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
@@ -44,7 +44,7 @@ def judge(history):
     """The violations of each promise, by its name; or an `Unjudged`."""
     global _history
     _history = history
-    promises = (*PROMISES, *(promise for promise, kind in OF_DRILLS.items() if history.all(kind)))
+    promises = (*PROMISES, *(promise for promise, kind in NEED_AN_ENTRY.items() if history.all(kind)))
     if len(history.reports) < LARGE:
         verdicts = map(_violations, promises)
     else:

@@ -231,7 +231,8 @@ final class OutcomeStream {
     }
 
     private void answered(String building, ShardReply reply, ResponseRoom.Lease lease) {
-        if (isOver() || !reply.hasDecisions()) {
+        // Outcomes can come between a token's end and the tick that ends its stream.
+        if (isOver() || RequestGate.hasExpired(call.token()) || !reply.hasDecisions()) {
             lease.release();
             underWay.remove(building);
             if (reply.hasNeedsBytes()) {

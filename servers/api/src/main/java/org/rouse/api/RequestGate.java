@@ -75,7 +75,7 @@ final class RequestGate {
         return token;
     }
 
-    private static boolean hasExpired(TokenGrant token) {
+    static boolean hasExpired(TokenGrant token) {
         Instant expires = token.expires();
         return expires != null && !Instant.now().isBefore(expires);
     }
