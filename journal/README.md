@@ -599,6 +599,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An `else` never ran for a value that is not a number](bug-else-never-runs-for-a-non-number.md)
 - [An `else` waited although it could be met](bug-else-tries-one-choice.md)
 - [An `else` could never be met](bug-else-variable-captured.md)
+- [A stale vote was reported as younger than it was](bug-vote-age-told-too-low.md)
+- [Two matches may count as one when the break between them comes late or never](bug-unpublished-break-joins-two-matches.md)
 - [A change of leader can join two cascades](bug-failover-joins-two-cascades.md)
 - [A new leader throttled a short cascade for one that had ended](bug-failover-throttles-a-finished-cascade.md)
 - [Each change of leader gave a loop another 32 free firings](bug-failover-unthrottles-a-loop.md)
