@@ -598,3 +598,12 @@ token's end, since a stream looked at its token only every 250 ms. It now also l
 | 74101 | From 0.3.0, `--mixed`, 6 cells; no guests | 49 passed |
 | 74102 | As in `.ci/run` | 51 passed; `tokens-expire` fails without the second |
 | 74103 | The same, without lasting faults | 51 passed; `tokens-expire` fails without the second |
+| 74104, 74107 | As in `.ci/run`, with the stream mended | 51 passed |
+| 74105 | 4 cells, `--every-fault --clocks`, without lasting faults | 50 passed; `trends-are-whole` fails |
+| 74106 | From 0.3.0 one node at a time, 4 cells, without lasting faults | 51 passed |
+
+## Trends under a clock that was ahead
+
+In 74105 all clocks were 40 days ahead from 42 s to 100 s, and two coordinators' had been ahead briefly before. Once they were right, the trends lacked 2,966 values of 30 s to 108 s, and did not say `incomplete`.
+`TrendRecorder` dates a sample by its leader's clock, and `TrendSearch.answer` ends every search at the present, whatever `until` asks for. So, by reading, the samples are on disk, hidden until
+their wrong date comes, and would then show among that day's true ones. That was not tried. Nor is it known why 89 of the missing values are from over 2 s after the clocks were set right. It is not mended.
