@@ -9,3 +9,5 @@ committed at 8,856 ms, the instant at which all four coordinators were killed. T
 The cause is not known. The first guess was that the age omits a message's wait between the buildings, but
 `BranchHandle.voteAgeUs` counts from when the request left, which covers that wait. The wall clocks of both b2's leader
 and its successor had jumped, so the next place to look is the wait that a new leader passes to `UnreportedVotes`.
+That wait comes from `SteadyClock.sinceUs`, which after a restart has only the two machines' wall clocks to go by.
+`OpenSeedsTest` replays the seed.
