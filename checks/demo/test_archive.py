@@ -35,5 +35,6 @@ class ArchiveTest(DemoCase):
         def run(*words):
             return subprocess.run([bare / "rouse", *words], capture_output=True, text=True, **self.process_options)
 
-        self.assertRegex(run("help").stdout, r"(?s)^(?!.* demo ).* coordinator .* gateway ")
+        usage = run("help")
+        self.assertRegex(usage.stdout, r"(?s)^(?!.* demo ).* coordinator .* gateway ", usage.stderr)
         self.assertTrue(json.loads(run("status", "--json", *self.cluster).stdout)["buildings"])

@@ -2,14 +2,9 @@ package org.rouse.cli.nodes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -34,7 +29,6 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class LoginCommand implements Callable<Integer> {
     private static final int PATIENCE_MINUTES = 10;
-    private static final String LOOPBACK = "127.0.0.1";
 
     @Option(
             names = "--port",
@@ -53,10 +47,8 @@ public final class LoginCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         RouseClient client = cluster.clientWith("none");
         BlockingQueue<String> responses = new LinkedBlockingQueue<>(1);
-        HttpServer listener = listen(responses);
-        try {
-            URI redirect = URI.create(
-                    "http://" + LOOPBACK + ":" + listener.getAddress().getPort() + "/");
+        try (RedirectListener listener = new RedirectListener(port, target -> offer(target, responses))) {
+            URI redirect = listener.address();
             SignInStart start = client.startSignIn(redirect);
             output.progress(
                     "Open this in a browser. If that is on another machine, paste here the address at which it ends.");
@@ -73,32 +65,7 @@ public final class LoginCommand implements Callable<Integer> {
             }
             output.result(session.withoutSecret(), () -> "Signed in as " + session + ".");
             return Exit.FINE;
-        } finally {
-            listener.stop(0);
         }
-    }
-
-    private HttpServer listen(BlockingQueue<String> responses) throws IOException {
-        try {
-            HttpServer listener =
-                    HttpServer.create(new InetSocketAddress(InetAddress.getAllByName(LOOPBACK)[0], port), 0);
-            listener.createContext("/", exchange -> answer(exchange, responses));
-            listener.start();
-            return listener;
-        } catch (BindException taken) {
-            throw Exit.badInput("port " + port + " is in use; end the other 'rouse login', or give --port");
-        }
-    }
-
-    private static void answer(HttpExchange exchange, BlockingQueue<String> responses) throws IOException {
-        String target = exchange.getRequestURI().toString();
-        byte[] page = "Go back to the terminal. You may close this page.\n".getBytes(UTF_8);
-        try (exchange) {
-            exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
-            exchange.sendResponseHeaders(200, page.length);
-            exchange.getResponseBody().write(page);
-        }
-        offer(target, responses);
     }
 
     private static void readPasted(BlockingQueue<String> responses) {
