@@ -354,6 +354,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An event expired with no attempt on record](bug-expired-event-is-not-recorded.md)
 - [A commit took an expired event](bug-expired-event-is-taken.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
+- [A device's first join can raise a false "may have missed"](bug-first-join-raises-a-false-doubt.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
 - [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
