@@ -73,3 +73,6 @@ The runner's client had got a status that lacked the cut-off sites, and so asked
 Any client with the whole list of servers did the same at each poll. A client now asks at most six others.
 
 One hospital lost 3% of its firings in those seconds. Its heir ran on a machine whose host took 15 to 40% of its time, and it and the other survivor in turn gave the lead up for being short of processor time. That is not mended.
+
+**Run 6, the whole again** (`f2c0483b`, seed 92, 68 machines), had all the faults for 22 of its 40 measured seconds. It served 804,860 of 804,990 firings with a p99 of 419 ms, where run 3 had 1,370. The slowest `smoke` of 40 took 646 ms,
+and all 49 slices passed every check. It also had 10 s more to warm up, other machines and a larger metaspace, so the client's part in that gain is not known by itself.

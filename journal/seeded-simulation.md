@@ -348,3 +348,16 @@ All run in the build, on the virtual clock.
 | `InterlockJudgeTest` | Small plants and transactions, against a model that tries every order of moves. | |
 | `DailyRuleTest` | Clock rules, summer time, setbacks and failovers. | `-Drouse.daily.seeds=N` |
 | `SkippedReadingsTest` | Rooms in which no report gets a credit, so that readings wait and are merged. | `-Drouse.rooms.seeds=N` |
+
+## The sweeps for 0.4.0
+
+| commit | seeds | failed | not traced |
+|---|---|---|---|
+| `f5ccb033` | 3,000 from 10100001 | 6 | |
+| `cc4abc46` | 12,000 from 10103001 | 20 | `held-back` 10108042, 10112029 and 10113951; `battery-bound` 10104984 |
+| `47ec65c3` | 3,000 rooms from 10200001 | 6 | All. In 10200513 `match-timing` looks wrong, and not the product. |
+| the same | 2,500 of BACnet; 300 of sites | 0 | |
+| `f2c0483b` | 7,000 from 10400001 | 5 | `no-silent-miss` 10400767, `no-match-forgotten` 10407169, `honest-doubt` 10400508, `no-progress` 10400377, `held-back` 10403127 |
+| the same | 200 rough from 10500001 | 8 | `no-bag-blocked` 10500015, `shown-in-time` 10500111, and `slow-recovery` in 10500061, 65, 89, 169, 190 and 193 |
+
+The other failures of the first two have entries of their own.

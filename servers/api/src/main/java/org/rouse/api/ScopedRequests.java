@@ -69,7 +69,7 @@ final class ScopedRequests {
                 }));
         if (!writable.covers(building) && (request.hasAcknowledge() || request.hasShelve())) {
             Acknowledge alarm = request.hasShelve() ? request.getShelve().getAlarm() : request.getAcknowledge();
-            requireAlarm(building, AlarmIds.text(alarm), send);
+            requireAlarm(building, AlarmIds.text(alarm), request.hasShelve(), send);
         } else {
             send.run();
         }
@@ -234,14 +234,16 @@ final class ScopedRequests {
     }
 
     /** An alarm's id is never used again, so it cannot come to mean another alarm between the look and the order. */
-    private void requireAlarm(String building, String id, Runnable then) {
+    private void requireAlarm(String building, String id, boolean shelves, Runnable then) {
         cluster.request(building, ShardRequest.newBuilder().setStatus(true).build(), call.resume(reply -> {
             if (!reply.hasStatus()) {
                 throw Rejection.of(reply);
             }
+            // A shelving silences every alarm of its subject, whatever zone their texts name.
             boolean isOwn = reply.getStatus().getAlarmsList().stream()
                             .anyMatch(alarm -> id.equals(AlarmIds.text(alarm))
-                                    && filter.isAbout(writable, building, alarm.getSubject(), alarm.getText()))
+                                    && filter.isAbout(
+                                            writable, building, alarm.getSubject(), shelves ? "" : alarm.getText()))
                     || reply.getStatus().getShelvingsList().stream()
                             .anyMatch(shelving -> id.equals(shelving.getId())
                                     && filter.isAbout(writable, building, shelving.getSubject(), ""));
