@@ -353,8 +353,8 @@ All run in the build, on the virtual clock.
 
 | commit | seeds | failed | not traced |
 |---|---|---|---|
-| `f5ccb033` | 3,000 from 10100001 | 6 | |
-| `cc4abc46` | 12,000 from 10103001 | 20 | `held-back` 10108042, 10112029 and 10113951; `battery-bound` 10104984 |
+| `f5ccb033` | 3,000 from 10100001 | 6 | `no-silent-miss` 10102468 is traced and not mended: `QueueTrigger.hasExpired` is always false for another building's device. |
+| `cc4abc46` | 12,000 from 10103001 | 20 | `no-false-miss` 10105663, after a failover; `held-back` 10108042, 10112029 and 10113951; `battery-bound` 10104984 |
 | `47ec65c3` | 3,000 rooms from 10200001 | 6 | All. In 10200513 `match-timing` looks wrong, and not the product. |
 | the same | 2,500 of BACnet; 300 of sites | 0 | |
 | `f2c0483b` | 7,000 from 10400001 | 5 | `no-silent-miss` 10400767, `no-match-forgotten` 10407169, `honest-doubt` 10400508, `no-progress` 10400377, `held-back` 10403127 |
