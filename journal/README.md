@@ -162,6 +162,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Being fair to etcd](etcd-comparison.md)
 - [Separate machines](separate-machines.md)
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
+- [Benchmarks before 0.4.0](earlier-benchmarks.md)
 - [Measuring the finished whole](final-runs.md)
 
 ## Bugs

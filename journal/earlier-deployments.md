@@ -11,7 +11,7 @@ These figures are of releases 0.1.0 to 0.3.0, on one flat cluster. They are kept
 | One building of 900 cells, 6,000 firings a second | 3; 8 cores and 12 GiB of heap each | 2.3 cores on the leader |
 
 - **A building is one shard, whose rules run on one thread.** In release 0.1.0 it carried 900 cells on machines of its own. On a machine that it shares with its
-  gateways and devices, 0.3.0 [commits 3,000 to 4,000 firings a second](../docs/reference/benchmarks.md#one-large-building) there. Given more, it logs a warning and
+  gateways and devices, 0.3.0 [commits 3,000 to 4,000 firings a second](earlier-benchmarks.md#one-large-building) there. Given more, it logs a warning and
   [slows the reports](../docs/how-it-works/architecture.md#under-load). Split a larger building by giving its wings different first names.
 - **A gateway process** takes about 1.4 cores for each 100 cells at the peak. Leave it as much again to spare: the radio waits whenever its gateway does.
 - Set `-Xms` equal to `-Xmx`, and `-XX:+AlwaysPreTouch`, in `ROUSE_JAVA_OPTS`.

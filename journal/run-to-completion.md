@@ -47,7 +47,7 @@ So the longer beat's gain by itself was not shown here. An earlier trial gave 17
 **A wrong guess spoilt those runs.** To measure what ships, the benchmark's gateways had been given the launcher's serial collector, with 24 MB for the young. A process of 150 gateways then stood still for 20 to 29% of its time.
 The launcher now lets the parallel collector size the heap, and `JavaCommandTest` keeps the two lists of options the same.
 
-**With that mended, and a calm host,** [three alternate runs](../docs/reference/benchmarks.md#processor-time-at-the-peak) gave 3.8 cores against 5.7 to 6.4, and 4.0 to 4.1 against 4.3 to 4.7 for the gateways.
+**With that mended, and a calm host,** [three alternate runs](earlier-benchmarks.md#processor-time-at-the-peak) gave 3.8 cores against 5.7 to 6.4, and 4.0 to 4.1 against 4.3 to 4.7 for the gateways.
 The median rose by 5 to 6 ms, the p99 by 3 to 7 ms and the charge by 6 to 8%, although the p99 was not to rise. Resting buildings, credits and the breaker were in that build too, so the runs do not say whose share that is.
 
 - The disk's thread took 0.42 cores, against 0.42 to 0.48. So the longer beat and the wait before a sync gained little or nothing. A guess: a reactor that is nearly always working seldom naps, and so does not count as rushed. Syncs were not counted.
