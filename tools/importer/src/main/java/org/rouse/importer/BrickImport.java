@@ -113,16 +113,16 @@ public final class BrickImport {
 
     private Map<String, String> labels(Value thing) {
         Map<String, String> labels = new LinkedHashMap<>();
-        labels.put("brick_class", model.names(thing, "type"));
+        labels.put("brick_class", model.label(thing, "type"));
         labels.put("description", model.names(thing, "label", "comment"));
-        labels.put("part_of", model.names(thing, "isPartOf"));
-        labels.put("location", model.names(thing, "hasLocation", "isLocatedIn", "locatedIn"));
-        labels.put("feeds", model.names(thing, "feeds"));
-        labels.put("fed_by", model.names(thing, "isFedBy"));
+        labels.put("part_of", model.label(thing, "isPartOf"));
+        labels.put("location", model.label(thing, "hasLocation", "isLocatedIn", "locatedIn"));
+        labels.put("feeds", model.label(thing, "feeds"));
+        labels.put("fed_by", model.label(thing, "isFedBy"));
         // A damper is part of a box, which feeds a zone, which has rooms.
         labels.put(
                 "rooms",
-                BrickModel.names(Stream.concat(Stream.of(thing), model.related(thing, "isPartOf"))
+                BrickModel.label(Stream.concat(Stream.of(thing), model.related(thing, "isPartOf"))
                         .flatMap(whole -> model.related(whole, "feeds"))
                         .flatMap(fed -> Stream.concat(Stream.of(fed), model.related(fed, "hasPart")))
                         .filter(place -> model.names(place, "type").contains("Room"))));

@@ -100,11 +100,16 @@ final class BrickModel extends AbstractRDFHandler {
 
     /** Their names, with spaces between. */
     String names(Value subject, String... relations) {
-        return names(related(subject, relations));
+        return related(subject, relations).map(BrickModel::name).distinct().collect(Collectors.joining(" "));
     }
 
-    static String names(Stream<Value> values) {
-        return values.map(BrickModel::name).distinct().collect(Collectors.joining(" "));
+    /** Their names as one label, each of whose values a {@code where} can test. */
+    String label(Value subject, String... relations) {
+        return label(related(subject, relations));
+    }
+
+    static String label(Stream<Value> values) {
+        return values.map(BrickModel::name).filter(name -> !name.isEmpty()).distinct().collect(Collectors.joining(" | "));
     }
 
     static String name(Value value) {

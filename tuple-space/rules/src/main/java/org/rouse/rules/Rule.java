@@ -57,6 +57,10 @@ public record Rule(
                 watchOnly);
     }
 
+    public Rule named(String newName) {
+        return new Rule(newName, priority, deadline, dwell, when, actions, otherwise, rest, acrossSites, period, watchOnly);
+    }
+
     public boolean isLoop() {
         return !period.isZero();
     }

@@ -59,15 +59,15 @@ final class DerivedBagBook {
         this.declarer = declarer;
     }
 
-    void addSetting(RuleFile.SettingTemplate template, Templates.Turn turn, String file) {
-        String name = turn.fill(template.name());
+    void addSetting(RuleFile.SettingTemplate template,  String file) {
+        String name = template.name();
         Setting setting = template.setting();
         List<Tuple> holds = List.of();
         if (setting instanceof Setpoint written) {
             Value value = Value.of(written.declared());
             value = template.label() == null
                     ? value
-                    : requireNonNullElse(labels.value(template.label(), turn, file, template.line()), value);
+                    : requireNonNullElse(labels.value(template.label(), file, template.line()), value);
             String objection = written.objectionTo(Tuple.of(Setpoint.VALUE, value));
             if (objection != null) {
                 mistakes.add(file, template.line(), "value", () -> name + ": " + objection);
@@ -94,8 +94,8 @@ final class DerivedBagBook {
 
     /** The bag to read for a lookup that is not constant, or null after a mistake. */
     @Nullable
-    String bagOf(Lookup lookup, Priority priority, Templates.Turn turn, String file, int line) {
-        String name = turn.fill(lookup.name());
+    String bagOf(Lookup lookup, Priority priority,  String file, int line) {
+        String name = lookup.name();
         if (lookup instanceof Lookup.Total total) {
             Aggregate written = total.aggregate();
             // A reader holds the value while its devices vote, so each priority has a bag of its own.
@@ -193,7 +193,7 @@ final class DerivedBagBook {
                                         written.point(), matched.get(0).points())
                         : objectionTo(written, glob, devices, quorum);
         if (objection != null) {
-            mistakes.add(file, line, total.name() + written.point(), () -> objection);
+            mistakes.add(file, line, written.kind() + written.point(), () -> objection);
             return null;
         }
         weight.add(names.size(), names.stream().mapToLong(String::length).sum());

@@ -47,16 +47,19 @@ final class Globs {
                 .toList();
     }
 
-    /** Whether a device that is in service matches. */
-    boolean has(String glob) {
-        return tree.names(glob).stream()
-                .anyMatch(name -> !requireNonNull(inventory.device(name)).outOfService());
+    /** Whether a device that is in service matches. If only others do, each gets a warning. */
+    boolean has(String glob, String file, int line) {
+        List<String> names = tree.names(glob);
+        if (names.stream().anyMatch(name -> !requireNonNull(inventory.device(name)).outOfService())) {
+            return true;
+        }
+        names.forEach(name -> warnings.add(file, line, name, () -> name + " is out of service, and counts as lacking here"));
+        return false;
     }
 
-    boolean meetsPresences(Where where, Templates.Turn turn) {
+    boolean meetsPresences(Where where, String file, int line) {
         return where.presences().isEmpty()
-                || where.presences().stream()
-                        .allMatch(presence -> has(turn.fill(presence.glob())) == presence.wanted());
+                || where.presences().stream().allMatch(presence -> has(presence.glob(), file, line) == presence.wanted());
     }
 
     /** The column of devices.csv that this stands for. */
@@ -64,9 +67,9 @@ final class Globs {
         return labels.heading(written, file, line);
     }
 
-    /** Whether a {@code where} would take the two for one label. */
-    boolean readAlike(String label, String other) {
-        return labels.meaning(label).equals(labels.meaning(other));
+    /** Whether a {@code where} that asks for this value would take a device with this label. */
+    boolean labelHas(String label, String value) {
+        return labels.has(label, value);
     }
 
     /** What {@link #devices} has found, and those that it left out for being out of service. */

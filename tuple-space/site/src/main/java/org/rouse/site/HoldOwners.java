@@ -1,5 +1,7 @@
 package org.rouse.site;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -21,7 +23,8 @@ import org.rouse.rules.Rule;
 /**
  * Gives each {@code hold} and {@code release} of a site its owner, and finds the releases that would end the wrong hold or
  * none. Without {@code as}, a hold is its rule's. A release is then for its own rule's hold, or else for the only one that
- * the site has on that output at that priority, or else for a client's.
+ * the site has on that output at that priority, or else for a client's. A rule that only watches holds nothing,
+ * so it has no bearing on the rules that act.
  */
 final class HoldOwners {
     private final SiteFindings mistakes;
@@ -36,8 +39,8 @@ final class HoldOwners {
         }
     }
 
-    private record Claim(Line.Put line, String rule, Priority priority, String file, int number) {
-        boolean holds() {
+    private record Claim(Line.Put line, String rule, Priority priority, boolean acts, String file, int number) {
+boolean holds() {
             return line.write() == Line.Write.HOLD;
         }
 
@@ -51,13 +54,13 @@ final class HoldOwners {
         this.warnings = warnings;
     }
 
-    /** Notes an expanded line, and gives it back with the placeholders of its owner filled. */
-    Line line(Line line, Templates.Turn turn, String rule, Priority priority, String file, int number) {
+    /** Notes an expanded line, and gives back a copy of it that no other rule shares. */
+    Line line(Line line, Rule rule, String file, int number) {
         String point = RuleCheck.pointNamedBy(line);
         if (!(line instanceof Line.Put written) || !written.claims() || point == null) {
             return line;
         }
-        Claim claim = new Claim(written.as(turn.fill(written.owner())), rule, priority, file, number);
+        Claim claim = new Claim(written.as(written.owner()), rule.name(), rule.priority(), !rule.watchOnly(), file, number);
         String flaw = Names.flaw(claim.holder());
         if (flaw != null && !written.owner().isEmpty()) {
             report(claim, "owner", () -> "the owner " + Names.quoted(claim.holder()) + " " + flaw);
@@ -77,8 +80,12 @@ final class HoldOwners {
 
     private void settle(Output output, List<Claim> claims) {
         Map<Priority, Level> levels = new LinkedHashMap<>();
-        claims.forEach(claim ->
-                levels.computeIfAbsent(claim.priority, any -> new Level()).add(claim));
+        Map<Priority, Level> imagined = new LinkedHashMap<>();
+        for (Claim claim : claims) {
+            imagined.computeIfAbsent(claim.priority, any -> new Level(false)).add(claim);
+            levels.computeIfAbsent(claim.priority, any -> new Level(true)).add(claim);
+        }
+        imagined.values().forEach(level -> level.resolve(output));
         levels.values().forEach(level -> level.resolve(output));
         for (Level level : levels.values()) {
             Claim unreleased = level.unreleased();
@@ -100,17 +107,30 @@ final class HoldOwners {
         }
     }
 
-    /** The holds and releases of one output at one priority. */
+    /** The holds and releases of one output at one priority: those of the rules that act, or those of the rules that watch. */
     private final class Level {
+private final boolean acts;
         private final List<Claim> holds = new ArrayList<>();
         private final List<Claim> releases = new ArrayList<>();
         private final SortedSet<String> holders = new TreeSet<>();
         private final SortedSet<String> released = new TreeSet<>();
 
+        /** The owners that an {@code as} may name. */
+        private final Set<String> known = new HashSet<>();
+
+        Level(boolean acts) {
+            this.acts = acts;
+        }
+
         void add(Claim claim) {
-            (claim.holds() ? holds : releases).add(claim);
+            if (claim.acts == acts) {
+                (claim.holds() ? holds : releases).add(claim);
+            }
             if (claim.holds()) {
-                holders.add(claim.holder());
+                known.add(claim.holder());
+                if (claim.acts || !acts) {
+                    holders.add(claim.holder());
+                }
             }
         }
 
@@ -130,7 +150,7 @@ final class HoldOwners {
             if (found.size() == holds.size() + releases.size()) {
                 owners.putAll(found);
             }
-            if (!releases.isEmpty()) {
+            if (acts && !releases.isEmpty()) {
                 holds.stream()
                         .filter(hold -> hold.line.lasts().isZero() && !released.contains(hold.holder()))
                         .forEach(hold -> warnings.add(
@@ -158,7 +178,7 @@ final class HoldOwners {
 
         private @Nullable String ownerOf(Claim release, Output output) {
             String written = release.line.owner();
-            if (holders.contains(release.holder()) || Owners.isClient(written)) {
+            if (holders.contains(release.holder()) || known.contains(written) || Owners.isClient(written)) {
                 return release.holder();
             }
             if (written.isEmpty() && holders.size() <= 1) {

@@ -42,13 +42,14 @@ final class InterlockBook {
         return interlocks;
     }
 
-    void add(String name, String file, RuleFile.InterlockTemplate template, Templates.Turn turn) {
+    void add(String file, RuleFile.InterlockTemplate template) {
+String name = template.name();
         List<Interlock.Term> terms = new ArrayList<>();
         Set<List<String>> outputs = new LinkedHashSet<>();
         boolean isSound = true;
         weight.add(1 + template.choices().size(), name.length());
         for (RuleFile.OutputLine line : template.outputs()) {
-            String written = turn.fill(line.device());
+            String written = line.device();
             List<String> devices =
                     Glob.isGlob(written) ? globs.devices(written, line.where(), file, line.line()) : List.of(written);
             if (devices.isEmpty()) {
@@ -81,7 +82,7 @@ final class InterlockBook {
         }
         if (isSound) {
             if (terms.stream().allMatch(this::holdsAtFirst)) {
-                mistakes.add(
+mistakes.stricter().add(
                         file,
                         template.line(),
                         "initial",
@@ -93,9 +94,9 @@ final class InterlockBook {
                     terms,
                     template.choices().stream()
                             .filter(RuleFile.RuleChoice::isExempt)
-                            .map(choice -> turn.fill(choice.rule()))
+                            .map(RuleFile.RuleChoice::rule)
                             .toList());
-            rules.check(interlock, file, template, turn);
+            rules.check(interlock, file, template);
             interlocks.add(interlock);
         }
     }

@@ -35,8 +35,10 @@ final class InterlockedRules {
                 safetyNames.add(template(rule));
                 safetyNames.add(rule.name());
             }
-            rule.lines().stream()
-                    .filter(Line.Put.class::isInstance)
+            if (rule.watchOnly()) {
+continue;
+}
+rule.lines().stream().filter(Line.Put.class::isInstance)
                     .map(line -> ((Line.Put) line).bag())
                     .distinct()
                     .forEach(bag -> byDevice.computeIfAbsent(bag, any -> new ArrayList<>(2))
@@ -44,14 +46,14 @@ final class InterlockedRules {
         }
     }
 
-    void check(Interlock interlock, String file, RuleFile.InterlockTemplate template, Templates.Turn turn) {
+    void check(Interlock interlock, String file, RuleFile.InterlockTemplate template) {
         for (RuleFile.RuleChoice choice : template.choices()) {
-            String name = turn.fill(choice.rule());
+            String name = choice.rule();
+String kind = "choice " + template.choices().indexOf(choice);
             if (!safetyNames.contains(name)) {
                 mistakes.add(
                         file,
-                        choice.line(),
-                        choice.rule(),
+                        choice.line(), kind,
                         () -> name + " is no safety rule, and an interlock binds all others"
                                 + Names.suggestion(
                                         name,
@@ -60,7 +62,7 @@ final class InterlockedRules {
                                                 .toList()));
             } else if (!choice.isExempt()
                     && interlock.exempt().stream().anyMatch(exempt -> Names.standsFor(exempt, name))) {
-                mistakes.add(file, choice.line(), choice.rule(), () -> name + " is exempt too; choose one");
+                mistakes.add(file, choice.line(), kind, () -> name + " is exempt too; choose one");
             }
         }
         Map<List<String>, Interlock.Term> terms = new HashMap<>();
@@ -72,7 +74,7 @@ final class InterlockedRules {
         for (Rule rule : users.values()) {
             if (rule.priority() == Priority.SAFETY
                     && template.choices().stream()
-                            .noneMatch(choice -> Names.standsFor(turn.fill(choice.rule()), rule.name()))
+                            .noneMatch(choice -> Names.standsFor(choice.rule(), rule.name()))
                     && commands(rule.lines(), terms).stream().anyMatch(command -> command.couldBeBlocked(rule))) {
                 String name = template(rule);
                 mistakes.add(

@@ -1,5 +1,7 @@
 package org.rouse.site;
 
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -18,14 +20,18 @@ final class LabelTests {
     /** Shorter labels, such as "vav" and "cav", differ by one letter on purpose. */
     private static final int SHORTEST_MISSPELT = 5;
 
+    private static final Pattern BAR = Pattern.compile("\\|");
+
     private final Inventory inventory;
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
     private final Map<String, String> meanings = new HashMap<>();
-    private final Map<Where, Predicate<SiteDevice>> compiled = new HashMap<>();
+    private final Map<List<Where.Label>, Predicate<SiteDevice>> compiled = new HashMap<>();
+    private final Map<String, Set<String>> valuesByLabel = new HashMap<>();
+    private final Map<String, Set<String>> valuesByHeading = new HashMap<>();
     private final Set<Place> places = new HashSet<>();
 
-    private record Place(String file, int line, Where where) {}
+    private record Place(String file, int line, List<Where.Label> tests) {}
 
     LabelTests(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.inventory = inventory;
@@ -35,9 +41,8 @@ final class LabelTests {
 
     /** Whether the device with this name passes. */
     Predicate<String> of(Where where, String file, int line) {
-        if (!where.tests().isEmpty() && places.add(new Place(file, line, where))) {
-            compiled.put(
-                    where,
+        if (!where.tests().isEmpty() && places.add(new Place(file, line, where.tests()))) {
+            compiled.put(where.tests(),
                     where.tests().stream()
                             .map(test -> compile(test, file, line))
                             .reduce(Predicate::and)
@@ -48,7 +53,7 @@ final class LabelTests {
 
     /** The same, for a {@code where} that has been through {@link #of}. */
     Predicate<String> again(Where where) {
-        Predicate<SiteDevice> passes = compiled.getOrDefault(where, device -> true);
+        Predicate<SiteDevice> passes = compiled.getOrDefault(where.tests(), device -> true);
         return name -> passes.test(requireNonNull(inventory.device(name)));
     }
 
@@ -58,7 +63,18 @@ final class LabelTests {
         if (inventory.labelHeadings().contains(heading) && !wanted.isEmpty()) {
             warnOfMisspelling(heading, wanted, test, file, line);
         }
-        return device -> meaning(device.labels().getOrDefault(heading, "")).equals(wanted) == test.equal();
+        return device -> has(device.labels().getOrDefault(heading, ""), test.text()) == test.equal();
+    }
+
+    boolean has(String label, String value) {
+        return valuesOf(label).contains(meaning(value));
+    }
+
+    /** What the whole cell means, and each of the values that bars separate in it. */
+    private Set<String> valuesOf(String label) {
+        return valuesByLabel.computeIfAbsent(label, cell -> Stream.concat(Stream.of(cell), BAR.splitAsStream(cell).filter(part -> !part.isBlank()))
+                .map(this::meaning)
+                .collect(Collectors.toSet()));
     }
 
     // With !=, a misspelt heading would quietly select every device.
@@ -83,14 +99,17 @@ final class LabelTests {
     }
 
     private void warnOfMisspelling(String heading, String wanted, Where.Label test, String file, int line) {
-        Set<String> labels = inventory.devices().stream()
-                .map(device -> meaning(device.labels().getOrDefault(heading, "")))
-                .collect(Collectors.toSet());
-        if (!labels.remove(wanted)) {
+        Set<String> labels = valuesByHeading.computeIfAbsent(heading, any -> inventory.devices().stream()
+                .flatMap(device -> valuesOf(device.labels().getOrDefault(heading, "")).stream())
+                .collect(Collectors.toSet()));
+        if (inventory.labelHeadings().contains("brick_class")) {
+            warnOfSpacedList(heading, wanted, test, file, line);
+        }
+        if (!labels.contains(wanted)) {
             warnings.add(file, line, "no device has " + Names.quoted(test.text()) + " as its " + heading);
         } else if (wanted.length() >= SHORTEST_MISSPELT) {
             labels.stream()
-                    .filter(label -> isSlipFor(label, wanted))
+                    .filter(label -> !label.equals(wanted) && isSlipFor(label, wanted))
                     .sorted()
                     .findFirst()
                     .ifPresent(label -> warnings.add(
@@ -99,6 +118,18 @@ final class LabelTests {
                             "some device has " + Names.quoted(label) + " as its " + heading
                                     + ", which does not count as " + Names.quoted(test.text())));
         }
+    }
+
+    /** Release 0.4.0 imported a Brick model's several values with only spaces between them. */
+    private void warnOfSpacedList(String heading, String wanted, Where.Label test, String file, int line) {
+        inventory.devices().stream()
+                .map(device -> device.labels().getOrDefault(heading, ""))
+                .filter(label -> label.contains(" ") && !valuesOf(label).contains(wanted))
+                .filter(label -> valuesOf(label.replace(' ', '|')).contains(wanted))
+                .findFirst()
+                .ifPresent(label -> warnings.add(file, line, "spaced " + heading,
+                        () -> "some device has " + Names.quoted(label) + " as its " + heading + ", which does not count as "
+                                + Names.quoted(test.text()) + "; if these are several values, write | between them"));
     }
 
     /** "ahu-north-2" and "ahu-north-b" are numbered on purpose, so a digit or a last letter that stands alone is no slip. */

@@ -25,10 +25,9 @@ final class LabelValues {
 
     /** A number or a boolean if the cell reads as one, and otherwise a string. */
     @Nullable
-    Value value(Lookup.Label label, Templates.Turn turn, String file, int line) {
+    Value value(Lookup.Label label,  String file, int line) {
         return read(
                 label,
-                turn,
                 file,
                 line,
                 cell -> {
@@ -40,7 +39,7 @@ final class LabelValues {
                 fallback -> fallback);
     }
 
-    Duration time(Lookup.Label label, Templates.Turn turn, String file, int line) {
+    Duration time(Lookup.Label label,  String file, int line) {
         Function<String, Duration> parser = cell -> {
             Duration time = WrittenDurations.ofOption(cell);
             if (time.compareTo(Limits.DWELL) > 0) {
@@ -51,7 +50,6 @@ final class LabelValues {
         return requireNonNullElse(
                 read(
                         label,
-                        turn,
                         file,
                         line,
                         parser,
@@ -62,12 +60,12 @@ final class LabelValues {
 
     private <T> @Nullable T read(
             Lookup.Label label,
-            Templates.Turn turn,
+            
             String file,
             int line,
             Function<String, T> ofCell,
             Function<Value, T> ofDefault) {
-        String name = turn.fill(label.name());
+        String name = label.name();
         SiteDevice device = inventory.device(name);
         String heading = globs.heading(label.heading(), file, line);
         if (device == null) {

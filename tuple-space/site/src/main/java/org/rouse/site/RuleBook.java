@@ -54,8 +54,7 @@ final class RuleBook {
             Inventory inventory,
             DeadRules dead,
             Map<String, Residence> residences,
-            SiteWeight weight,
-            SiteFindings mistakes,
+            SiteWeight weight, boolean fillsLabelTests, SiteFindings mistakes,
             SiteFindings warnings) {
         this.dead = dead;
         sites = new StatedSites(residences, bagPlaces.keySet());
@@ -64,8 +63,8 @@ final class RuleBook {
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.globs = new Globs(inventory, mistakes, warnings);
-        this.templates = new Templates(parsed, globs, weight, mistakes);
-        this.contested = new ContestedPoints(inventory, warnings);
+        this.templates = new Templates(parsed, globs, weight, mistakes, warnings, fillsLabelTests);
+this.contested = new ContestedPoints(inventory, warnings);
         this.leftStanding = new LeftStanding(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);
         labels = new LabelValues(inventory, globs, mistakes);
@@ -80,7 +79,7 @@ final class RuleBook {
                             setting.line(),
                             setting.loops(),
                             setting.name(),
-                            turn -> derived.addSetting(setting, turn, file))));
+                            turn -> derived.addSetting(turn.writeOut(setting), file))));
             parsed.forEach((file, read) -> read.rules().forEach(rule -> addRules(file, rule)));
             rules = owners.settle(rules);
             if (parsed.values().stream().anyMatch(read -> !read.interlocks().isEmpty())) {
@@ -119,9 +118,9 @@ final class RuleBook {
                                 ? ""
                                 : template.outputs().get(0).device(),
                         turn -> {
-                            String name = turn.name(template.name());
-                            if (claim("the name", name, rulePlaces, file, template.line())) {
-                                book.add(name, file, template, turn);
+                            RuleFile.InterlockTemplate written = turn.writeOut(template);
+if (claim("the name", written.name(), rulePlaces, file, template.line())) {
+book.add(file, written);
                             }
                         });
             }
@@ -135,13 +134,14 @@ final class RuleBook {
                         .anyMatch(loop -> !loop.where().presences().isEmpty());
         long heldBytes = template.holds().stream().mapToLong(Tuple::heapBytes).sum();
         templates.expand(file, template.line(), template.loops(), template.name(), turn -> {
-            String name = turn.fill(template.name());
+            RuleFile.BagTemplate written = turn.writeOut(template);
+String name = written.name();
             if (needsVersion4) {
                 needingVersion4.add(name);
             }
             weight.add(template.holds().size(), name.length() + heldBytes);
             declare(
-                    new StoreBag(name, strings(turn, file, template.line()).filled(template.holds())),
+                    new StoreBag(name, written.holds()),
                     file,
                     template.line());
         });
@@ -170,12 +170,12 @@ final class RuleBook {
                 Names.home(template.rule().lines()) == null
                         ? ""
                         : template.rule().home(),
-                turn -> addRule(file, template, lineBytes, turn));
+                turn -> addRule(file, turn.writeOut(template), lineBytes));
     }
 
-    private void addRule(String file, RuleFile.RuleTemplate template, int[] lineBytes, Templates.Turn turn) {
+    private void addRule(String file, RuleFile.RuleTemplate template, int[] lineBytes) {
         Rule written = template.rule();
-        String name = turn.name(written.name());
+        String name = written.name();
         weight.add(0, name.length());
         RuleCheck check = new RuleCheck(file, inventory, mistakes, warnings);
         template.lookups().forEach(check::lookup);
@@ -185,8 +185,8 @@ final class RuleBook {
         int firstOfElse = written.when().size() + written.actions().size();
         List<Line> lines = written.lines();
         Map<Integer, Line> settled = template.needsVersion4()
-                ? new RuleLookups(template, turn, file, globs, labels, mistakes)
-                        .lines(derived, number -> strings(turn, file, number))
+                ? new RuleLookups(template, file, globs, labels, mistakes)
+                        .lines(derived)
                 : Map.of();
         if (settled == null) {
             return;
@@ -196,11 +196,11 @@ final class RuleBook {
             int number = template.lineNumbers().get(position);
             Line filled = template.needsVersion4()
                     ? settled.get(position)
-                    : strings(turn, file, number).filled(lines.get(position));
+                    : lines.get(position);
             if (filled == null) {
                 continue;
             }
-            for (Line line : expanded(filled, template.filters().get(position), turn, file, number)) {
+            for (Line line : expanded(filled, template.filters().get(position), file, number)) {
                 weight.add(
                         1,
                         lineBytes[position] + requireNonNullElse(line.bag(), "").length());
@@ -214,7 +214,7 @@ final class RuleBook {
                     numbers.add(number);
                 }
                 (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise)
-                        .add(owners.line(line, turn, name, written.priority(), file, number));
+                        .add(owners.line(line, written, file, number));
             }
             if (when.size() + actions.size() + otherwise.size() > Limits.LINES) {
                 mistakes.add(
@@ -232,7 +232,7 @@ final class RuleBook {
                     written.deadline(),
                     template.dwellLabel() == null
                             ? written.dwell()
-                            : labels.time(template.dwellLabel(), turn, file, template.line()),
+                            : labels.time(template.dwellLabel(), file, template.line()),
                     when,
                     actions,
                     written.otherwise() == null ? null : otherwise,
@@ -288,15 +288,13 @@ final class RuleBook {
         }
     }
 
-    private TemplateStrings strings(Templates.Turn turn, String file, int number) {
-        return new TemplateStrings(turn, file, number, mistakes, warnings, weight);
-    }
+    
 
-    private List<Line> expanded(Line line, Where where, Templates.Turn turn, String file, int number) {
-        if (line.bag() == null) {
-            return List.of(line);
-        }
-        String bag = turn.fill(line.bag());
+    private List<Line> expanded(Line line, Where where, String file, int number) {
+        String bag = line.bag();
+if (bag == null) {
+return List.of(line);
+}
         if (Glob.isGlob(bag)) {
             List<String> devices = globs.devices(bag, where, file, number);
             if (devices.isEmpty()) {
@@ -308,9 +306,9 @@ final class RuleBook {
             }
             return each;
         }
-        if (line instanceof Line.Seek seek && Names.isHealth(requireNonNull(line.bag()))) {
-            return List.of(seek.on(Names.health(Names.building(bag))));
-        }
+        if (line instanceof Line.Seek && Names.isHealth(bag)) {
+return List.of(line);
+}
         SiteDevice named = inventory.device(bag);
         if (named != null && named.outOfService()) {
             warnings.add(file, number, bag, () -> bag + " is out of service, and this line still needs it");

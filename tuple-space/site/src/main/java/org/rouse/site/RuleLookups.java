@@ -1,5 +1,6 @@
 package org.rouse.site;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,7 +25,6 @@ import org.rouse.tuples.Value;
 /** Settles the {@link Lookup}s of one rule. A constant takes its variable's place, and any other is given the bag that its line is to read. */
 final class RuleLookups {
     private final RuleFile.RuleTemplate template;
-    private final Templates.Turn turn;
     private final String file;
     private final Globs globs;
     private final LabelValues labels;
@@ -33,29 +33,28 @@ final class RuleLookups {
 
     RuleLookups(
             RuleFile.RuleTemplate template,
-            Templates.Turn turn,
+            
             String file,
             Globs globs,
             LabelValues labels,
             SiteFindings mistakes) {
         this.template = template;
-        this.turn = turn;
-        this.file = file;
+this.file = file;
         this.globs = globs;
         this.labels = labels;
         this.mistakes = mistakes;
     }
 
-    /** The lines that this turn keeps, by their places in the template; or null after a mistake. */
+    /** The lines that the rule keeps, by their places in the template; or null after a mistake. */
     @Nullable
-    Map<Integer, Line> lines(DerivedBagBook derived, IntFunction<TemplateStrings> strings) {
+    Map<Integer, Line> lines(DerivedBagBook derived) {
         Map<Integer, Line> kept = new TreeMap<>();
         Set<String> used = new HashSet<>();
         List<Line> written = template.rule().lines();
         for (int place = 0; place < written.size(); place++) {
             int number = template.lineNumbers().get(place);
-            if (globs.meetsPresences(template.filters().get(place), turn)) {
-                Line line = settled(strings.apply(number).filled(written.get(place)), number);
+            if (globs.meetsPresences(template.filters().get(place), file, number)) {
+                Line line = settled(written.get(place), number);
                 used.addAll(Expression.variablesOf(line.expressions()));
                 kept.put(
                         place,
@@ -75,7 +74,6 @@ final class RuleLookups {
                 String bag = derived.bagOf(
                         lookup,
                         template.rule().priority(),
-                        turn,
                         file,
                         template.lineNumbers().get(place));
                 isMistaken |= bag == null;
@@ -142,9 +140,12 @@ final class RuleLookups {
                 .filter(Objects::nonNull)
                 .map(value -> value instanceof Value.Text text ? text.text() : value.toString())
                 .toList();
-        return texts.size() < 2
-                ? null
-                : Boolean.valueOf(globs.readAlike(texts.get(0), texts.get(1)) == (relation == Relation.EQUAL));
+        if (texts.size() < 2) {
+            return null;
+        }
+        boolean isEqual = IntStream.range(0, 2)
+                .anyMatch(side -> lookupOf(sides.get(side)) instanceof Lookup.Label && globs.labelHas(texts.get(side), texts.get(1 - side)));
+        return isEqual == (relation == Relation.EQUAL);
     }
 
     /** Such a condition is left in its line, for {@link RuleCheck} to report. */
@@ -199,12 +200,12 @@ final class RuleLookups {
         }
         Lookup lookup = lookupOf(expression);
         if (lookup instanceof Lookup.Label label) {
-            Value value = labels.value(label, turn, file, number);
+            Value value = labels.value(label, file, number);
             isMistaken |= value == null;
             return value == null ? expression : new Expression.Literal(value);
         }
         return lookup instanceof Lookup.Has
-                ? new Expression.Literal(Value.of(globs.has(turn.fill(lookup.name()))))
+                ? new Expression.Literal(Value.of(globs.has(lookup.name(), file, number)))
                 : expression;
     }
 }

@@ -1,5 +1,6 @@
 package org.rouse.site;
 
+import java.util.Map;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -16,7 +17,8 @@ import org.rouse.tuples.Value;
 final class TemplateStrings {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{([\\p{L}\\p{M}\\p{Nd}_-]+)}");
 
-    private final Templates.Turn turn;
+    private final Map<String, String> values;
+    private final String last;
     private final String file;
     private final int number;
     private final SiteFindings mistakes;
@@ -24,13 +26,14 @@ final class TemplateStrings {
     private final SiteWeight weight;
 
     TemplateStrings(
-            Templates.Turn turn,
+            Map<String, String> values, String last,
             String file,
             int number,
             SiteFindings mistakes,
             SiteFindings warnings,
             SiteWeight weight) {
-        this.turn = turn;
+        this.values = values;
+this.last = last;
         this.file = file;
         this.number = number;
         this.mistakes = mistakes;
@@ -57,10 +60,19 @@ final class TemplateStrings {
         return filled.equals(tuples) ? tuples : filled;
     }
 
+    Condition filled(Condition condition) {
+        return condition instanceof Condition.Compare compare && compare.operand() instanceof Value.Text
+                ? new Condition.Compare(compare.relation(), filled(compare.operand()))
+                : condition;
+    }
+
+    String filled(String text) {
+        return text.indexOf('{') < 0 ? text : ((Value.Text) filled(Value.of(text))).text();
+    }
+
     private Line.Field filled(Line.Field field) {
-        return field.condition() instanceof Condition.Compare compare && compare.operand() instanceof Value.Text
-                ? new Line.Field(field.variable(), new Condition.Compare(compare.relation(), filled(compare.operand())))
-                : field;
+        Condition condition = filled(field.condition());
+        return condition.equals(field.condition()) ? field : new Line.Field(field.variable(), condition);
     }
 
     /** The same object if nothing changes, since a template's rules then share it. */
@@ -77,8 +89,8 @@ final class TemplateStrings {
                 : expression;
     }
 
-    private Value filled(Value value) {
-        if (turn.values().isEmpty()
+    Value filled(Value value) {
+        if (values.isEmpty()
                 || !(value instanceof Value.Text text)
                 || text.text().indexOf('{') < 0) {
             return value;
@@ -86,11 +98,11 @@ final class TemplateStrings {
         String filled =
                 PLACEHOLDER.matcher(text.text()).replaceAll(found -> Matcher.quoteReplacement(valueOf(found.group(1))));
         if (!Limits.fitsIn(filled, Limits.STRING_BYTES)) {
-            mistakes.add(
+            mistakes.stricter().add(
                     file,
                     number,
                     "string",
-                    () -> "with " + turn.last() + " filled in, a string has more than " + Limits.STRING_BYTES
+                    () -> "with " + last + " filled in, a string has more than " + Limits.STRING_BYTES
                             + " bytes");
             return value;
         }
@@ -99,14 +111,14 @@ final class TemplateStrings {
     }
 
     private String valueOf(String variable) {
-        String value = turn.values().get(Spelling.composed(variable));
+        String value = values.get(Spelling.composed(variable));
         if (value == null) {
             warnings.add(
                     file,
                     number,
                     "{" + variable,
                     () -> "{" + variable + "} stays in its string as it is, since the template's variables are "
-                            + new TreeSet<>(turn.values().keySet()));
+                            + new TreeSet<>(values.keySet()));
         }
         return value == null ? "{" + variable + "}" : value;
     }

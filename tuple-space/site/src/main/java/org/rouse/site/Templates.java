@@ -1,5 +1,6 @@
 package org.rouse.site;
 
+import org.rouse.rules.Where;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,21 +19,14 @@ final class Templates {
     private final Map<String, RuleFile> files;
     private final Globs globs;
     private final SiteFindings mistakes;
-    private final SiteWeight weight;
+    private final SiteFindings warnings;
+private final SiteWeight weight;
+private final boolean fillsLabelTests;
     private boolean overflowReported;
 
-    /** One turn of a template's loops. {@code last} is the value of its last variable, or empty if it has none. */
-    record Turn(Map<String, String> values, String last) {
-        String name(String template) {
-            return last.isEmpty() ? template : template + ":" + last;
-        }
-
-        String fill(String name) {
-            return Placeholders.fill(name, variable -> requireNonNull(values.get(variable)));
-        }
-    }
-
-    Templates(Map<String, RuleFile> files, Globs globs, SiteWeight weight, SiteFindings mistakes) {
+    Templates(Map<String, RuleFile> files, Globs globs, SiteWeight weight, SiteFindings mistakes, SiteFindings warnings, boolean fillsLabelTests) {
+this.warnings = warnings;
+this.fillsLabelTests = fillsLabelTests;
         this.files = files;
         this.weight = weight;
         this.globs = globs;
@@ -40,9 +34,9 @@ final class Templates {
     }
 
     /** Calls {@code each} for every turn in which the file reaches the building of {@code place}. An inner loop may be empty for some turns, but not for all of them. */
-    void expand(String file, int line, List<RuleFile.Loop> loops, String place, Consumer<Turn> each) {
+    void expand(String file, int line, List<RuleFile.Loop> loops, String place, Consumer<TemplateTurn> each) {
         RuleFile source = requireNonNull(files.get(file));
-        int reached = run(file, line, loops, 0, new Turn(Map.of(), ""), turn -> {
+        int reached = run(file, line, loops, 0, new TemplateTurn(file, mistakes, warnings, weight, fillsLabelTests), turn -> {
             if (source.reach().isEmpty() || source.reaches(Names.building(turn.fill(place)))) {
                 each.accept(turn);
             }
@@ -78,7 +72,7 @@ final class Templates {
     }
 
     /** Returns how many loops, at most, had a value at once. */
-    private int run(String file, int line, List<RuleFile.Loop> loops, int depth, Turn turn, Consumer<Turn> each) {
+    private int run(String file, int line, List<RuleFile.Loop> loops, int depth, TemplateTurn turn, Consumer<TemplateTurn> each) {
         if (!hasRoom()) {
             return depth;
         }
@@ -90,16 +84,19 @@ final class Templates {
         int reached = depth;
         RuleFile.Loop loop = loops.get(depth);
         String glob = turn.fill(loop.glob());
-        for (String zone : loop.overDevices()
-                ? globs.devices(glob, loop.where(), file, line)
-                : globs.zones(glob, loop.where(), file, line)) {
-            Map<String, String> values = new HashMap<>(turn.values());
-            values.put(loop.variable(), zone);
-            Turn inner = new Turn(values, zone);
-            if (globs.meetsPresences(loop.where(), inner)) {
+        // A test may hold the loop's own variable, and then differs from one candidate to the next.
+        boolean varies = loop.where().tests().stream().anyMatch(test -> (test.heading() + test.text()).contains("{"));
+        for (String zone : values(loop, glob, varies ? Where.ANYWHERE : loop.where(), file, line)) {
+            TemplateTurn inner = turn.with(loop.variable(), zone);
+            Where where = inner.where(loop.where(), line);
+            if ((!varies || !values(loop, zone, where, file, line).isEmpty()) && globs.meetsPresences(where, file, line)) {
                 reached = Math.max(reached, run(file, line, loops, depth + 1, inner, each));
             }
         }
         return reached;
+    }
+
+    private List<String> values(RuleFile.Loop loop, String glob, Where where, String file, int line) {
+        return loop.overDevices() ? globs.devices(glob, where, file, line) : globs.zones(glob, where, file, line);
     }
 }
