@@ -134,7 +134,7 @@ final class ShardLeader {
         home = new Home(context, peers, participant, cells, host::siteMap);
         Watermarks watermarks = new Watermarks(context, cells);
         firings = new Firings(context, home, watermarks, random);
-        controls = new Controls(context, home);
+        controls = new Controls(context, home, firings);
         followUps = new FollowUps(context, home, firings::followedUp);
         holdEndings = new HoldEndings(context, home);
         foreignStarts = new ForeignStarts(context, peers, this::conclude);

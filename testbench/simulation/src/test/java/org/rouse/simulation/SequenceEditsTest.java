@@ -23,6 +23,7 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.site.Site;
 import org.rouse.site.SiteLoader;
+import org.rouse.tuples.Value;
 
 /** Loops, aggregates and settings through edits of the site, failovers and restores. */
 class SequenceEditsTest {
@@ -173,6 +174,29 @@ class SequenceEditsTest {
                         .setLines(lines)
                         .setWhy(why)
                         .setUrgency(Urgency.NORMAL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAggregateIsCountedAgainWhenItsSensorsSwapOrShiftTheirNames(boolean shifts) {
+        String points =
+                "b1/s-1,v,sensor,number,,0,\nb1/s-2,v,sensor,number,,0,\nb1/other,v,sensor,number,,0,\nb1/fan,v,actuator,number,,0,\n";
+        String rule = "rule r; when; let ?all = sum of b1/s-* (\"v\"); do; put b1/fan (\"v\", ?all); end";
+        EditedCampus site = new EditedCampus(points, rule);
+        site.sample("b1/s-1", "v", Value.of(1));
+        site.sample("b1/s-2", "v", Value.of(2));
+        site.sample("b1/other", "v", Value.of(4));
+        site.pass(10);
+
+        site.apply(
+                points,
+                rule,
+                shifts
+                        ? Map.of("b1/s-1", "b1/s-2", "b1/s-2", "b1/other", "b1/other", "b1/s-1")
+                        : Map.of("b1/s-1", "b1/other", "b1/other", "b1/s-1"));
+        site.pass(10);
+
+        assertThat(site.tuples("b1/fan")).containsExactly("(\"v\", 6)");
     }
 
     @Test

@@ -4,36 +4,39 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.LoopTurns;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.state.Plan;
+import org.rouse.shard.participant.StandingCommands;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
  * A rule with {@code every}. At each turn it is worked out on the logged bags. If that changes anything, one transaction, its <em>step</em>,
- * commands the outputs that differ and replaces the loop's state. So an integral moves only with the outputs that follow from it.
+ * gives each output its last command and replaces the loop's state. So an integral moves only with the outputs that follow from it.
+ * {@link StandingCommands} spares the devices that have their commands already.
  */
 final class ControlLoop extends LoggedRule {
     /** A longer gap than two periods and this was an outage or a rest, of which no time counts. */
@@ -55,6 +58,11 @@ final class ControlLoop extends LoggedRule {
 
     /** What kept its last turn from a step. It is recorded once. */
     private @Nullable String stalled;
+
+    private List<DeviceSpec> devices = List.of();
+
+    /** What its latest step does. */
+    private List<Effect> effects = List.of();
 
     ControlLoop(LeaderContext context, Home home, long id, Rule rule, String bag) {
         super(context, home, id, rule);
@@ -100,6 +108,20 @@ final class ControlLoop extends LoggedRule {
         return bagsOf(rule.when());
     }
 
+    /** A step was worked out from the readings of these very devices, and for these very outputs. */
+    void followPlan() {
+        List<DeviceSpec> named = rule.lines().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .map(context.plan().devices()::get)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!named.equals(devices)) {
+            devices = named;
+            cancel("the site changed");
+        }
+    }
+
     /** A step that waits for a device must not act after the loop has been switched off. */
     @Override
     void review() {
@@ -118,6 +140,15 @@ final class ControlLoop extends LoggedRule {
         return true;
     }
 
+    @Override
+    public Set<String> unasked() {
+        Set<String> unasked = new HashSet<>();
+        Set<String> asked = new HashSet<>();
+        effects.stream().filter(Effect::writes).forEach(effect -> (stands(effect) ? unasked : asked).add(effect.bag()));
+        unasked.removeAll(asked);
+        return unasked;
+    }
+
     private void turn(Value elapsed) {
         if (isRetired() || !mayAct()) {
             return;
@@ -131,13 +162,14 @@ final class ControlLoop extends LoggedRule {
         }
         stalled = null;
         List<Tuple> integrals = LoopTurns.integrals(rule, solution.bindings());
+        effects = withoutReplaced(solution.effects());
         if (rule.watchOnly()) {
             imagine(integrals, deeds(written, solution.bindings()));
-        } else if (changesAnything(solution.effects())
+        } else if (changesAnything()
                 || !integrals.equals(
                         state.stream().filter(LoopTurns::isIntegral).toList())) {
             List<Line> lines = new ArrayList<>();
-            solution.effects().forEach(effect -> addLine(effect, solution.effects(), lines));
+            effects.forEach(effect -> addLine(effect, lines));
             state.forEach(tuple -> lines.add(seek(Line.Verb.GET, bag, tuple)));
             List<Value> step = new ArrayList<>(List.of(Derivation.LoopState.STEP, seconds(turnedUs), elapsed));
             Derivation.LoopState.inputsOf(rule)
@@ -194,25 +226,26 @@ final class ControlLoop extends LoggedRule {
                 : result;
     }
 
-    private boolean changesAnything(List<Effect> effects) {
+    private boolean changesAnything() {
         Map<List<Object>, Integer> gains = new HashMap<>();
         for (Effect effect : effects) {
             if (effect instanceof Effect.Take take) {
                 gains.merge(List.of(take.bag(), take.entry().tuple()), -1, Integer::sum);
-            } else if (effect instanceof Effect.Put put && !isCommanded(put, effects)) {
+            } else if (effect instanceof Effect.Put put && !stands(put)) {
                 gains.merge(List.of(put.bag(), put.entry().tuple()), 1, Integer::sum);
             }
         }
         return gains.values().stream().anyMatch(gain -> gain != 0);
     }
 
-    /** What it has read of the building's ordinary store bags is checked again by the step. */
-    private void addLine(Effect effect, List<Effect> all, List<Line> lines) {
+    /** What it has read of the building's settings and ordinary store bags is checked again by the step. */
+    private void addLine(Effect effect, List<Line> lines) {
         String name = effect.bag();
+        Derivation derivation = context.plan().derivations().get(name);
         boolean isChecked = context.plan().stores().contains(name)
                 && !Names.isBuiltIn(name)
-                && !context.plan().derivations().containsKey(name);
-        if (effect instanceof Effect.Put put && (!isCommanded(put, all) || (!put.underHolds() && isHeldAway(put)))) {
+                && (derivation == null || derivation instanceof Setting);
+        if (effect instanceof Effect.Put put) {
             lines.add(put(name, put.entry().tuple()).underHolds(put.underHolds()));
         } else if (effect instanceof Effect.Take take) {
             lines.add(seek(Line.Verb.GET, name, take.entry().tuple()));
@@ -223,33 +256,22 @@ final class ControlLoop extends LoggedRule {
         }
     }
 
-    /** Whether the actuator has that command already, or a later line replaces it. */
-    private boolean isCommanded(Effect.Put put, List<Effect> all) {
-        Tuple command = put.entry().tuple();
-        return context.plan().role(put.bag(), command) == PointSpec.Role.ACTUATOR
-                && !isMomentary(put)
-                && (tuples(put.bag()).contains(command)
-                        || all.subList(all.indexOf(put) + 1, all.size()).stream()
-                                .anyMatch(later -> later instanceof Effect.Put other
-                                        && other.bag().equals(put.bag())
-                                        && other.entry().tuple().get(0).equals(command.get(0))));
+    /** Leaves out each command that a later line replaces. */
+    private List<Effect> withoutReplaced(List<Effect> all) {
+        Set<List<Object>> commanded = new HashSet<>();
+        ArrayDeque<Effect> kept = new ArrayDeque<>();
+        for (int index = all.size() - 1; index >= 0; index--) {
+            if (!(all.get(index) instanceof Effect.Put put && StandingCommands.lasts(context.plan(), put))
+                    || commanded.add(List.of(put.bag(), put.entry().tuple().get(0)))) {
+                kept.addFirst(all.get(index));
+            }
+        }
+        return List.copyOf(kept);
     }
 
-    private boolean isMomentary(Effect.Put put) {
-        DeviceSpec device = requireNonNull(context.plan().devices().get(put.bag()));
-        return device.getPoints(Plan.pointIndex(device, put.entry().tuple().get(0)))
-                .getMomentary();
-    }
-
-    /** Such a line stays in the step, so that the hold stops all of it. */
-    private boolean isHeldAway(Effect.Put put) {
-        Tuple command = put.entry().tuple();
-        return context.state().device(put.bag()).holds().stream()
-                .filter(hold -> ActuatorHolds.endsUs(hold, context.steadyUs())
-                                > context.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US
-                        || !ActuatorHolds.isBrief(hold))
-                .map(hold -> Protos.tuple(hold.getOp().getEntry().getTuple()))
-                .anyMatch(held -> held.get(0).equals(command.get(0)) && !held.equals(command));
+    private boolean stands(Effect effect) {
+        return effect instanceof Effect.Put put
+                && StandingCommands.standsIn(context.state().shardBags()::find, context.plan(), put);
     }
 
     private static Value seconds(long us) {

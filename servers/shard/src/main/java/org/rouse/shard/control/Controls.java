@@ -19,6 +19,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.Setting;
+import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
@@ -32,6 +33,7 @@ public final class Controls {
 
     private final LeaderContext context;
     private final Home home;
+    private final Firings firings;
     private final Map<String, List<Control>> following = new HashMap<>();
 
     private final Map<String, DerivedBag> derived = new HashMap<>();
@@ -41,9 +43,10 @@ public final class Controls {
 
     private final PriorityQueue<ControlLoop> loops = new PriorityQueue<>(Comparator.comparingLong(ControlLoop::dueUs));
 
-    public Controls(LeaderContext context, Home home) {
+    public Controls(LeaderContext context, Home home, Firings firings) {
         this.context = context;
         this.home = home;
+        this.firings = firings;
     }
 
     public void followPlan() {
@@ -56,10 +59,12 @@ public final class Controls {
         context.plan().derivations().forEach((bag, derivation) -> {
             Priority priority = readers.getOrDefault(bag, Priority.NORMAL);
             if (derivation instanceof Aggregate aggregate) {
-                keep.accept(List.of(bag, aggregate), () -> new AggregateBag(context, home, bag, priority, aggregate));
+                // A plan may give a name to another device, and tells of no change in its bag. So this counts afresh.
+                controls.put(List.of(bag), new AggregateBag(context, home, bag, priority, aggregate));
             } else if (derivation instanceof Setting setting) {
                 keep.accept(
-                        List.of(bag, setting, priority), () -> new SettingBag(context, home, bag, priority, setting));
+                        List.of(bag, setting, priority),
+                        () -> new SettingBag(context, home, firings, bag, priority, setting));
             } else {
                 loopBags.put(((Derivation.LoopState) derivation).rule(), bag);
             }
@@ -82,6 +87,7 @@ public final class Controls {
                     .computeIfAbsent(bag, any -> new ArrayList<>(1))
                     .add(control));
             if (control instanceof ControlLoop loop) {
+                loop.followPlan();
                 loops.add(loop);
             } else if (control instanceof DerivedBag each) {
                 derived.put(each.bag, each);

@@ -57,7 +57,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     }
 
     @Override
-    final void review() {
+    void review() {
         if (isBusy() || isWaiting || !mayChange()) {
             return;
         }
@@ -91,7 +91,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     }
 
     @Override
-    public final void ended(HomeTransaction transaction, @Nullable Decision decision) {
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         super.ended(transaction, decision);
         spentUntilUs = Math.max(spentUntilUs, context.steadyUs() - BURST * spacingUs) + spacingUs;
         boolean committed = decision != null && decision.getOutcome() == Outcome.COMMITTED;

@@ -4,26 +4,33 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
+import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
-/** Keeps the value of a setpoint or schedule in step with its orders and the clock. */
+/** Keeps the value of a setpoint or schedule in step with its orders and the clock. Its readers wait meanwhile, so it never pauses. */
 final class SettingBag extends DerivedBag {
-    /** Rules that set each other off through a setting are slowed to this, since no cascade is counted through one. */
-    private static final long SPACING_US = 1_000_000;
-
     private final Setting setting;
+    private final Firings firings;
 
-    SettingBag(LeaderContext context, Home home, String bag, Priority priority, Setting setting) {
-        super(context, home, bag, priority, SPACING_US);
+    /** The cascade of the firing whose order the value has yet to follow. */
+    private @Nullable Integer cascade;
+
+    SettingBag(LeaderContext context, Home home, Firings firings, String bag, Priority priority, Setting setting) {
+        super(context, home, bag, priority, 0);
         this.setting = setting;
+        this.firings = firings;
     }
 
     @Override
@@ -34,10 +41,24 @@ final class SettingBag extends DerivedBag {
     /** Hours that are over must not open a door, however long its firing has waited. */
     @Override
     void changed(String name) {
-        if (name.equals(Names.CLOCK)) {
-            goFirst();
-        }
+        goFirst();
         reviewSoon();
+    }
+
+    @Override
+    void review() {
+        Integer ordered = firings.takeCascadeOf(bag);
+        cascade = ordered == null && isBusy() ? cascade : ordered;
+        goFirst();
+        super.review();
+    }
+
+    @Override
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
+        if (cascade != null && decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            firings.arrived(decision, cascade);
+        }
+        super.ended(transaction, decision);
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
@@ -60,6 +61,9 @@ public final class Firings {
     private final Set<Trigger> toReview = new LinkedHashSet<>();
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
     private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
+
+    /** The same for the firings that have just changed a setting's orders, by its bag. */
+    private final Map<String, Integer> settingCascades = new HashMap<>();
 
     private final Set<SetOff> untold = new LinkedHashSet<>();
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
@@ -321,7 +325,12 @@ public final class Firings {
         }
     }
 
-    /** A firing at another site carries its cascade on through its parcel. */
+    /** The cascade of a firing that has changed the setting's orders since the last call, or null. */
+    public @Nullable Integer takeCascadeOf(String setting) {
+        return settingCascades.remove(setting);
+    }
+
+    /** A firing carries its cascade on through its parcel to another site, and through the value of a setting that it changes. */
     public void arrived(Decision followUp, int cascade) {
         committed(followUp, cascade, FiringBackoff.Count.DOUBTED);
     }
@@ -359,6 +368,10 @@ public final class Firings {
                             op.getBag(), bag -> new LoopSense.Change(bag, new ArrayList<>(), new ArrayList<>()));
                     (put ? change.put() : change.taken())
                             .add(Protos.tuple(op.getEntry().getTuple()));
+                }
+                if (op.getEntry().getTuple().getFieldsCount() > 1
+                        && context.plan().derivations().get(op.getBag()) instanceof Setting) {
+                    settingCascades.merge(op.getBag(), cascade, Math::max);
                 }
                 if (context.plan().exported().contains(op.getBag())) {
                     untold.add(SetOff.newBuilder()

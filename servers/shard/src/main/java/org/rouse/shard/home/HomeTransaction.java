@@ -359,7 +359,8 @@ public final class HomeTransaction {
         } else if (meaning instanceof NameResolver.Asked asked) {
             awaitShard(asked.building());
         } else {
-            Script script = ((NameResolver.Known) meaning).script();
+            Script script =
+                    ((NameResolver.Known) meaning).script().without(work.owner().unasked());
             for (String building : script.otherBuildings()) {
                 if (home.peers.seekIfSuspect(building)) {
                     awaitShard(building);

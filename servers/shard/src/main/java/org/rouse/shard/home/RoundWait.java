@@ -50,7 +50,11 @@ final class RoundWait {
     }
 
     static Awaited forBag(Script script, Progress unready) {
-        long pollUs = script.homeBags().contains(unready.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
+        boolean isAtHome = script.homeBags().contains(unready.getBag())
+                || (script.otherBuildings().isEmpty()
+                        && script.lines().stream()
+                                .anyMatch(line -> unready.getBag().equals(line.bag())));
+        long pollUs = isAtHome ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         return new Awaited(List.of(unready.getBag()), unready.getStaysOpen() ? POLL_BREAKER_US : pollUs);
     }
 

@@ -188,6 +188,18 @@ record Script(
                 lines, written, written.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);
     }
 
+    /** This script with no room on the channel for these devices, and no meeting with them. */
+    Script without(Set<String> unasked) {
+        if (unasked.isEmpty()) {
+            return this;
+        }
+        List<String> rest =
+                homeBags.stream().filter(bag -> !unasked.contains(bag)).toList();
+        int asked = width - unasked.size();
+        return new Script(
+                lines, steps, early, standsAlone, exact, sent, asked, staged, tied, rest, otherBuildings, far);
+    }
+
     Script allEarly() {
         return new Script(
                 lines, steps, steps.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);

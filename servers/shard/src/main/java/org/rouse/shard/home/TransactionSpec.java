@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HeldUp;
@@ -86,6 +87,11 @@ public record TransactionSpec(
         /** Whether the work may change what a derived bag shows. */
         default boolean derives() {
             return false;
+        }
+
+        /** The devices for which a loop's step has only commands that stand, so that its next round is not likely to ask them. */
+        default Set<String> unasked() {
+            return Set.of();
         }
 
         /** Whether the work ranks as older than any other. That is only for rare work that needs no device. */

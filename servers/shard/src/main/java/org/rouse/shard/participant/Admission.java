@@ -18,13 +18,14 @@ import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Lists;
 
 /**
  * Settles conflicts before any radio is used.
  *
  * <p>A branch does not wait for an older one that it conflicts with. It binds on top of it and is decided after it,
  * so a hot tuple costs no round trip for each user. It queues only behind a claim that is not sealed, was crowded out or defers,
- * a younger holder, a full chain, one of the {@link CounterBatches}, or an older branch that is queued for one of its bags.
+ * a younger holder, a full chain, one of the {@link CounterBatches}, a change of a setting that it reads, or an older branch that is queued for one of its bags.
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
@@ -47,6 +48,7 @@ final class Admission {
     private final ChainLimits chains;
     private final Binder binder;
     private final CounterBatches counterBatches;
+    private final SettingReads settingReads;
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
     private final Map<String, TreeSet<Branch>> queues = new HashMap<>();
@@ -63,6 +65,7 @@ final class Admission {
         this.chains = chains;
         this.binder = binder;
         counterBatches = new CounterBatches(context, claims);
+        settingReads = new SettingReads(context, claims);
         contendedBags = new ContendedBags(context);
         this.onBound = onBound;
         this.onStopped = onStopped;
@@ -162,7 +165,15 @@ final class Admission {
                 }
             }
         }
-        if (obstacles.isEmpty()) {
+        List<String> settings = settingReads.among(branch, bags);
+        for (BagClaim changer : settingReads.changers(branch, settings)) {
+            if (changer.branch.end != null) {
+                stopForDoubt(branch, changer.bag);
+                return;
+            }
+            obstacles.add(changer.branch);
+        }
+        if (obstacles.isEmpty() && !Lists.any(settings, settingReads::isOutdated)) {
             Binder.Result result = binder.bind(branch);
             if (result instanceof Binder.Stopped stopped) {
                 onStopped.accept(branch, stopped.progress());
@@ -170,16 +181,10 @@ final class Admission {
             }
             String inDoubt = firstBagInDoubt((Binder.Bound) result);
             if (inDoubt != null) {
-                onStopped.accept(
-                        branch,
-                        branch.stop(
-                                Progress.Status.UNREADY,
-                                Reason.DEADLINE,
-                                inDoubt,
-                                "it is held for a shard that has yet to decide"));
+                stopForDoubt(branch, inDoubt);
                 return;
             }
-            if (claim(branch, (Binder.Bound) result, obstacles)) {
+            if (claim(branch, (Binder.Bound) result, settings, obstacles)) {
                 counterBatches.bound(branch, passes);
                 onBound.accept(branch);
                 return;
@@ -194,9 +199,19 @@ final class Admission {
         displaceYounger(branch, obstacles);
     }
 
+    private void stopForDoubt(Branch branch, String bag) {
+        onStopped.accept(
+                branch,
+                branch.stop(
+                        Progress.Status.UNREADY,
+                        Reason.DEADLINE,
+                        bag,
+                        "it is held for a shard that has yet to decide"));
+    }
+
     /** A prepared holder that has stopped may wait long for its home. Chaining on it would tie up other bags and devices too. */
     private @Nullable String firstBagInDoubt(Binder.Bound bound) {
-        for (Effect effect : bound.effects()) {
+        for (Effect effect : bound.claimed()) {
             for (BagClaim claim : claims.on(effect.bag())) {
                 if (claim.branch.end != null && claim.precedes(effect)) {
                     return effect.bag();
@@ -229,11 +244,11 @@ final class Admission {
                 || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
     }
 
-    private boolean claim(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
+    private boolean claim(Branch branch, Binder.Bound bound, List<String> settings, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
             List<Branch> restsOn = new ArrayList<>(0);
-            for (Effect effect : bound.effects()) {
+            for (Effect effect : bound.claimed()) {
                 List<BagClaim> earlier = claims.on(effect.bag());
                 if (earlier.isEmpty() || BagClaim.looksAtASensor(earlier.get(0).device, effect)) {
                     continue;
@@ -250,7 +265,8 @@ final class Admission {
                                 && mayFollow(branch, claim.branch, commands)
                                 && !counterBatches.waitsFor(branch, claim);
                         (follows ? predecessors : obstacles).add(claim.branch);
-                        if ((!commands || claim.movesHolds)
+                        // Which of a step's commands stand depends on the commands before it.
+                        if ((!commands || claim.movesHolds || branch.request.getDerives())
                                 && !(effect instanceof Effect.Put && claim.device == null)) {
                             restsOn.add(claim.branch);
                         }
@@ -268,6 +284,8 @@ final class Admission {
             Invariants.check(!predecessors.contains(branch), "no branch waits for itself");
             Invariants.check(branch.end == null || branch.prepared, "a branch that has let go claims nothing more");
             bound.effects().forEach(effect -> claims.add(branch, effect));
+            bound.standing().forEach(command -> claims.addStanding(branch, command));
+            settings.forEach(bag -> settingReads.holdOrders(branch, bag));
             bound.deadEnds().forEach(end -> claims.hold(branch, end));
             branch.commands.bound(branch.unbound, branch.request.getSentList(), bound.bindings());
             branch.predecessors.addAll(predecessors);

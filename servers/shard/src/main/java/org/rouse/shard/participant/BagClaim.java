@@ -81,6 +81,11 @@ final class BagClaim {
                 || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);
     }
 
+    /** Whether the claim's device has to vote. It need not for {@link StandingCommands} alone, which count as reads of it. */
+    boolean needsAVote() {
+        return device != null && !effects.isEmpty();
+    }
+
     /** Whether the device is to keep the very readings that it votes on, since their values go to actuators. */
     boolean pins() {
         for (Effect.Read read : branch.pins.values()) {

@@ -86,13 +86,24 @@ final class BagClaims {
         }
     }
 
+    void addStanding(Branch branch, Effect command) {
+        BagClaim claim = ordered(branch, command.bag());
+        Invariants.check(!claim.reader, "a step reads no sensor");
+        branch.standing.add(command);
+    }
+
     BagClaim hold(Branch branch, DeadEnd end) {
-        BagClaim claim = branch.claims.get(end.bag());
-        if (claim == null) {
-            claim = open(branch, end.bag());
-            toChange(end.bag()).ordered.add(claim);
-        }
+        BagClaim claim = ordered(branch, end.bag());
         claim.deadEnds.add(end);
+        return claim;
+    }
+
+    private BagClaim ordered(Branch branch, String bag) {
+        BagClaim claim = branch.claims.get(bag);
+        if (claim == null) {
+            claim = open(branch, bag);
+            toChange(bag).ordered.add(claim);
+        }
         return claim;
     }
 

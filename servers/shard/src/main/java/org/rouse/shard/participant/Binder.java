@@ -49,13 +49,26 @@ final class Binder {
     private final Rechecks rechecks;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
+    private final StandingCommands standingCommands;
 
     /** What came of trying to bind. */
     sealed interface Result {}
 
     /** {@code passed} has the claims whose takes it has passed over, or that may have closed one of its dead ends. */
-    record Bound(List<Effect> effects, Map<String, Value> bindings, List<DeadEnd> deadEnds, Set<BagClaim> passed)
-            implements Result {}
+    record Bound(
+            List<Effect> effects,
+            Set<Effect> standing,
+            Map<String, Value> bindings,
+            List<DeadEnd> deadEnds,
+            Set<BagClaim> passed)
+            implements Result {
+        /** The effects and the {@link StandingCommands}. */
+        List<Effect> claimed() {
+            return standing.isEmpty()
+                    ? effects
+                    : Stream.concat(effects.stream(), standing.stream()).toList();
+        }
+    }
 
     record Stopped(Progress progress) implements Result {}
 
@@ -80,6 +93,7 @@ final class Binder {
         this.promises = promises;
         owedRoom = new OwedRoom(context, claims);
         holdGuard = new HoldGuard(context, claims);
+        standingCommands = new StandingCommands(context, claims, reach);
         rechecks = new Rechecks(context, claims);
         passedTuples = new PassedTuples(context, claims);
     }
@@ -128,7 +142,9 @@ final class Binder {
         DeadEnds met = ((Searches.Searched) finding).deadEnds();
         List<DeadEnd> own = inStores(met);
         List<Effect> effects = holdGuard.completed(branch, needed(narrowed(branch, solution.effects())));
-        Progress stop = objection(branch, effects);
+        Set<Effect> standing = standingCommands.among(branch, effects);
+        Progress stop = standingCommands.objection(branch, standing);
+        stop = stop != null ? stop : objection(branch, effects, standing);
         stop = stop != null ? stop : rechecks.objection(branch, met);
         if (stop != null) {
             return new Stopped(stop);
@@ -138,7 +154,8 @@ final class Binder {
         // Unlike the rechecks, its own search has seen what those that are chained after it do. They have to give way.
         passed.addAll(claims.closing(own, Set.of(branch)));
         passed.addAll(claims.closing(deadEnds, deadEnds.isEmpty() ? Set.of() : branch.withAllAfterIt()));
-        return new Bound(effects, solution.bindings(), deadEnds, passed);
+        return new Bound(
+                standingCommands.apartFrom(standing, branch, effects), standing, solution.bindings(), deadEnds, passed);
     }
 
     /** The dead ends in store bags. On a device every write is ordered after every claim already. */
@@ -206,7 +223,7 @@ final class Binder {
         return branch.stop(Progress.Status.UNMET, Reason.NOK, bag, "this line could not be met: " + text);
     }
 
-    private @Nullable Progress objection(Branch branch, List<Effect> effects) {
+    private @Nullable Progress objection(Branch branch, List<Effect> effects, Set<Effect> standing) {
         Map<String, DeviceSpec> devices = new LinkedHashMap<>();
         for (Effect effect : effects) {
             DeviceSpec device = context.plan().devices().get(effect.bag());
@@ -216,7 +233,7 @@ final class Binder {
             if (objection != null) {
                 return objection;
             }
-            if (device != null) {
+            if (device != null && !standing.contains(effect)) {
                 if (!context.state().device(effect.bag()).fits()) {
                     return branch.failed(
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");

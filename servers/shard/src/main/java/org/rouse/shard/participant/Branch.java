@@ -76,6 +76,9 @@ final class Branch {
 
     final SentCommands commands = new SentCommands();
 
+    /** Its {@link StandingCommands}. Each has a claim on its device, but is not among that claim's effects. */
+    final List<Effect> standing = new ArrayList<>(0);
+
     /** Whether the branch may commit only because no hold masks its commands. */
     boolean tied;
 
@@ -180,8 +183,7 @@ final class Branch {
             toldPins |= wantsVotes();
         }
         for (BagClaim claim : claims.values()) {
-            done.setHasDevices(done.getHasDevices() || claim.device != null)
-                    .setSenses(done.getSenses() || claim.senses);
+            done.setHasDevices(done.getHasDevices() || claim.needsAVote()).setSenses(done.getSenses() || claim.senses);
         }
         for (Branch earlier : prepared ? predecessors : Set.<Branch>of()) {
             done.addAfter(Conclusion.newBuilder()
@@ -253,7 +255,7 @@ final class Branch {
 
     boolean hasHeardAllDevices() {
         for (BagClaim claim : claims.values()) {
-            if (claim.device != null && (claim.part == null || !claim.part.hasAnswered())) {
+            if (claim.needsAVote() && (claim.part == null || !claim.part.hasAnswered())) {
                 return false;
             }
         }

@@ -2,6 +2,7 @@ package org.rouse.shard.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
@@ -23,6 +24,14 @@ final class DerivedBagGuard {
         }
         for (Effect effect : effects) {
             Derivation derivation = context.plan().derivations().get(effect.bag());
+            if (derivation instanceof Setting
+                    && !effect.eventual().writes()
+                    && readsPastOwnChange(context, branch, effects, effect.bag())) {
+                return branch.failed(
+                        Reason.NOK,
+                        effect.bag(),
+                        "it reads the setting below its own change of it; read it first, or use the value that it sets");
+            }
             if (derivation == null || !effect.eventual().writes()) {
                 continue;
             }
@@ -52,5 +61,12 @@ final class DerivedBagGuard {
             }
         }
         return null;
+    }
+
+    private static boolean readsPastOwnChange(LeaderContext context, Branch branch, List<Effect> step, String bag) {
+        BagClaim own = branch.claims.get(bag);
+        List<Effect> effects = new ArrayList<>(own == null ? List.of() : own.effects);
+        step.stream().filter(effect -> effect.bag().equals(bag)).forEach(effects::add);
+        return effects.stream().anyMatch(Effect::writes) && SettingReads.readsPastOwnChange(context, bag, effects);
     }
 }

@@ -55,6 +55,7 @@ public final class Participant {
     private final PointReservations promises;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
+    private final StandingCommands standingCommands;
     private final Searches searches;
     private final AwaitedTuples awaited;
     private final SearchLocks stilled;
@@ -77,6 +78,7 @@ public final class Participant {
         DeviceOrders orders = new DeviceOrders(context, cells, claims);
         reach = new Reachability(context, cells, orders);
         interlockGuard = new InterlockGuard(context, claims, reach, this::stop);
+        standingCommands = new StandingCommands(context, claims, reach);
         Backlogs backlogs = new Backlogs(context);
         searches = new Searches(context, claims);
         awaited = new AwaitedTuples(context, claims);
@@ -331,7 +333,7 @@ public final class Participant {
                 if (!claim.sealed) {
                     claim.sealed = true;
                     admission.freed(claim.bag);
-                    if (claim.device != null) {
+                    if (claim.needsAVote()) {
                         unasked.add(claim);
                     }
                 }
@@ -360,8 +362,7 @@ public final class Participant {
                 || (branch.wantsVotes() && !voteRequester.review(branch))) {
             return;
         }
-        Progress held = branch.wantsVotes() ? holdGuard.objection(branch, List.of()) : null;
-        held = held == null && branch.wantsVotes() ? interlockGuard.objection(branch, List.of()) : held;
+        Progress held = branch.wantsVotes() ? objectionAfterVotes(branch) : null;
         if (held != null) {
             stop(branch, held);
             return;
@@ -386,6 +387,12 @@ public final class Participant {
         if (branch.prepared) {
             List.copyOf(branch.successors).forEach(successor -> context.agenda().soon(() -> checkGoal(successor)));
         }
+    }
+
+    private @Nullable Progress objectionAfterVotes(Branch branch) {
+        Progress stop = standingCommands.objection(branch, branch.standing);
+        stop = stop != null ? stop : holdGuard.objection(branch, branch.standing);
+        return stop != null ? stop : interlockGuard.objection(branch, branch.standing);
     }
 
     private void reportDone(Branch branch) {

@@ -100,8 +100,8 @@ final class VoteRequester {
         int missing = 0;
         int sensors = 0;
         for (BagClaim claim : branch.claims.values()) {
-            devices += claim.device == null ? 0 : 1;
-            missing += claim.device == null || claim.hasVoted() ? 0 : 1;
+            devices += claim.needsAVote() ? 1 : 0;
+            missing += !claim.needsAVote() || claim.hasVoted() ? 0 : 1;
             sensors += claim.senses ? 1 : 0;
         }
         if (missing == 0 && branch.isClear() && branch.voteAgeUs(context) <= branch.request.getOldestVoteUs()) {

@@ -47,13 +47,13 @@ public final class WideRounds {
     @Nullable
     Progress objection(Branch branch) {
         if (branch.claims.size() < FEWEST_DEVICES
-                || branch.claims.values().stream().allMatch(claim -> claim.sealed || claim.device == null)) {
+                || branch.claims.values().stream().allMatch(claim -> claim.sealed || !claim.needsAVote())) {
             return null;
         }
         Map<String, VotingTime> times = new LinkedHashMap<>();
         Map<String, String> firstDevices = new HashMap<>();
         for (BagClaim claim : branch.claims.values()) {
-            if (claim.device != null && !claim.sealed) {
+            if (claim.device != null && claim.needsAVote() && !claim.sealed) {
                 times.computeIfAbsent(claim.device.getCell(), VotingTime::new)
                         .add(cells.path(claim.device), claim.senses);
                 firstDevices.putIfAbsent(claim.device.getCell(), claim.bag);
