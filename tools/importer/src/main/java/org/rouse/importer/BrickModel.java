@@ -109,7 +109,10 @@ final class BrickModel extends AbstractRDFHandler {
     }
 
     static String label(Stream<Value> values) {
-        return values.map(BrickModel::name).filter(name -> !name.isEmpty()).distinct().collect(Collectors.joining(" | "));
+        return values.map(BrickModel::name)
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .collect(Collectors.joining(" | "));
     }
 
     static String name(Value value) {

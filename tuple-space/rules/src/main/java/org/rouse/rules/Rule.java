@@ -58,7 +58,8 @@ public record Rule(
     }
 
     public Rule named(String newName) {
-        return new Rule(newName, priority, deadline, dwell, when, actions, otherwise, rest, acrossSites, period, watchOnly);
+        return new Rule(
+                newName, priority, deadline, dwell, when, actions, otherwise, rest, acrossSites, period, watchOnly);
     }
 
     public boolean isLoop() {

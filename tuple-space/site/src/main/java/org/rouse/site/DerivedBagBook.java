@@ -59,7 +59,7 @@ final class DerivedBagBook {
         this.declarer = declarer;
     }
 
-    void addSetting(RuleFile.SettingTemplate template,  String file) {
+    void addSetting(RuleFile.SettingTemplate template, String file) {
         String name = template.name();
         Setting setting = template.setting();
         List<Tuple> holds = List.of();
@@ -94,7 +94,7 @@ final class DerivedBagBook {
 
     /** The bag to read for a lookup that is not constant, or null after a mistake. */
     @Nullable
-    String bagOf(Lookup lookup, Priority priority,  String file, int line) {
+    String bagOf(Lookup lookup, Priority priority, String file, int line) {
         String name = lookup.name();
         if (lookup instanceof Lookup.Total total) {
             Aggregate written = total.aggregate();

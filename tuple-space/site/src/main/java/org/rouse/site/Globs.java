@@ -50,16 +50,19 @@ final class Globs {
     /** Whether a device that is in service matches. If only others do, each gets a warning. */
     boolean has(String glob, String file, int line) {
         List<String> names = tree.names(glob);
-        if (names.stream().anyMatch(name -> !requireNonNull(inventory.device(name)).outOfService())) {
+        if (names.stream()
+                .anyMatch(name -> !requireNonNull(inventory.device(name)).outOfService())) {
             return true;
         }
-        names.forEach(name -> warnings.add(file, line, name, () -> name + " is out of service, and counts as lacking here"));
+        names.forEach(
+                name -> warnings.add(file, line, name, () -> name + " is out of service, and counts as lacking here"));
         return false;
     }
 
     boolean meetsPresences(Where where, String file, int line) {
         return where.presences().isEmpty()
-                || where.presences().stream().allMatch(presence -> has(presence.glob(), file, line) == presence.wanted());
+                || where.presences().stream()
+                        .allMatch(presence -> has(presence.glob(), file, line) == presence.wanted());
     }
 
     /** The column of devices.csv that this stands for. */

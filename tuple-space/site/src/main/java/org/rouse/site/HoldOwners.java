@@ -1,14 +1,14 @@
 package org.rouse.site;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -40,7 +40,7 @@ final class HoldOwners {
     }
 
     private record Claim(Line.Put line, String rule, Priority priority, boolean acts, String file, int number) {
-boolean holds() {
+        boolean holds() {
             return line.write() == Line.Write.HOLD;
         }
 
@@ -60,7 +60,8 @@ boolean holds() {
         if (!(line instanceof Line.Put written) || !written.claims() || point == null) {
             return line;
         }
-        Claim claim = new Claim(written.as(written.owner()), rule.name(), rule.priority(), !rule.watchOnly(), file, number);
+        Claim claim =
+                new Claim(written.as(written.owner()), rule.name(), rule.priority(), !rule.watchOnly(), file, number);
         String flaw = Names.flaw(claim.holder());
         if (flaw != null && !written.owner().isEmpty()) {
             report(claim, "owner", () -> "the owner " + Names.quoted(claim.holder()) + " " + flaw);
@@ -109,7 +110,7 @@ boolean holds() {
 
     /** The holds and releases of one output at one priority: those of the rules that act, or those of the rules that watch. */
     private final class Level {
-private final boolean acts;
+        private final boolean acts;
         private final List<Claim> holds = new ArrayList<>();
         private final List<Claim> releases = new ArrayList<>();
         private final SortedSet<String> holders = new TreeSet<>();

@@ -43,7 +43,7 @@ final class InterlockBook {
     }
 
     void add(String file, RuleFile.InterlockTemplate template) {
-String name = template.name();
+        String name = template.name();
         List<Interlock.Term> terms = new ArrayList<>();
         Set<List<String>> outputs = new LinkedHashSet<>();
         boolean isSound = true;
@@ -82,12 +82,13 @@ String name = template.name();
         }
         if (isSound) {
             if (terms.stream().allMatch(this::holdsAtFirst)) {
-mistakes.stricter().add(
-                        file,
-                        template.line(),
-                        "initial",
-                        () -> "the initial values in points.csv break " + name
-                                + "; give one of its outputs a safe one");
+                mistakes.stricter()
+                        .add(
+                                file,
+                                template.line(),
+                                "initial",
+                                () -> "the initial values in points.csv break " + name
+                                        + "; give one of its outputs a safe one");
             }
             Interlock interlock = new Interlock(
                     name,

@@ -36,9 +36,10 @@ final class InterlockedRules {
                 safetyNames.add(rule.name());
             }
             if (rule.watchOnly()) {
-continue;
-}
-rule.lines().stream().filter(Line.Put.class::isInstance)
+                continue;
+            }
+            rule.lines().stream()
+                    .filter(Line.Put.class::isInstance)
                     .map(line -> ((Line.Put) line).bag())
                     .distinct()
                     .forEach(bag -> byDevice.computeIfAbsent(bag, any -> new ArrayList<>(2))
@@ -49,11 +50,12 @@ rule.lines().stream().filter(Line.Put.class::isInstance)
     void check(Interlock interlock, String file, RuleFile.InterlockTemplate template) {
         for (RuleFile.RuleChoice choice : template.choices()) {
             String name = choice.rule();
-String kind = "choice " + template.choices().indexOf(choice);
+            String kind = "choice " + template.choices().indexOf(choice);
             if (!safetyNames.contains(name)) {
                 mistakes.add(
                         file,
-                        choice.line(), kind,
+                        choice.line(),
+                        kind,
                         () -> name + " is no safety rule, and an interlock binds all others"
                                 + Names.suggestion(
                                         name,
@@ -73,8 +75,7 @@ String kind = "choice " + template.choices().indexOf(choice);
                 .forEach(rule -> users.put(rule.name(), rule)));
         for (Rule rule : users.values()) {
             if (rule.priority() == Priority.SAFETY
-                    && template.choices().stream()
-                            .noneMatch(choice -> Names.standsFor(choice.rule(), rule.name()))
+                    && template.choices().stream().noneMatch(choice -> Names.standsFor(choice.rule(), rule.name()))
                     && commands(rule.lines(), terms).stream().anyMatch(command -> command.couldBeBlocked(rule))) {
                 String name = template(rule);
                 mistakes.add(

@@ -1,7 +1,5 @@
 package org.rouse.site;
 
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -10,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 import org.rouse.rules.Where;
@@ -42,7 +42,8 @@ final class LabelTests {
     /** Whether the device with this name passes. */
     Predicate<String> of(Where where, String file, int line) {
         if (!where.tests().isEmpty() && places.add(new Place(file, line, where.tests()))) {
-            compiled.put(where.tests(),
+            compiled.put(
+                    where.tests(),
                     where.tests().stream()
                             .map(test -> compile(test, file, line))
                             .reduce(Predicate::and)
@@ -72,7 +73,8 @@ final class LabelTests {
 
     /** What the whole cell means, and each of the values that bars separate in it. */
     private Set<String> valuesOf(String label) {
-        return valuesByLabel.computeIfAbsent(label, cell -> Stream.concat(Stream.of(cell), BAR.splitAsStream(cell).filter(part -> !part.isBlank()))
+        return valuesByLabel.computeIfAbsent(label, cell -> Stream.concat(
+                        Stream.of(cell), BAR.splitAsStream(cell).filter(part -> !part.isBlank()))
                 .map(this::meaning)
                 .collect(Collectors.toSet()));
     }
@@ -127,9 +129,13 @@ final class LabelTests {
                 .filter(label -> label.contains(" ") && !valuesOf(label).contains(wanted))
                 .filter(label -> valuesOf(label.replace(' ', '|')).contains(wanted))
                 .findFirst()
-                .ifPresent(label -> warnings.add(file, line, "spaced " + heading,
-                        () -> "some device has " + Names.quoted(label) + " as its " + heading + ", which does not count as "
-                                + Names.quoted(test.text()) + "; if these are several values, write | between them"));
+                .ifPresent(label -> warnings.add(
+                        file,
+                        line,
+                        "spaced " + heading,
+                        () -> "some device has " + Names.quoted(label) + " as its " + heading
+                                + ", which does not count as " + Names.quoted(test.text())
+                                + "; if these are several values, write | between them"));
     }
 
     /** "ahu-north-2" and "ahu-north-b" are numbered on purpose, so a digit or a last letter that stands alone is no slip. */

@@ -25,7 +25,7 @@ final class LabelValues {
 
     /** A number or a boolean if the cell reads as one, and otherwise a string. */
     @Nullable
-    Value value(Lookup.Label label,  String file, int line) {
+    Value value(Lookup.Label label, String file, int line) {
         return read(
                 label,
                 file,
@@ -39,7 +39,7 @@ final class LabelValues {
                 fallback -> fallback);
     }
 
-    Duration time(Lookup.Label label,  String file, int line) {
+    Duration time(Lookup.Label label, String file, int line) {
         Function<String, Duration> parser = cell -> {
             Duration time = WrittenDurations.ofOption(cell);
             if (time.compareTo(Limits.DWELL) > 0) {
@@ -59,12 +59,8 @@ final class LabelValues {
     }
 
     private <T> @Nullable T read(
-            Lookup.Label label,
-            
-            String file,
-            int line,
-            Function<String, T> ofCell,
-            Function<Value, T> ofDefault) {
+            Lookup.Label label, String file, int line, Function<String, T> ofCell, Function<Value, T> ofDefault) {
+
         String name = label.name();
         SiteDevice device = inventory.device(name);
         String heading = globs.heading(label.heading(), file, line);

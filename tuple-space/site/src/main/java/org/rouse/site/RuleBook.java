@@ -1,7 +1,6 @@
 package org.rouse.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -54,7 +53,9 @@ final class RuleBook {
             Inventory inventory,
             DeadRules dead,
             Map<String, Residence> residences,
-            SiteWeight weight, boolean fillsLabelTests, SiteFindings mistakes,
+            SiteWeight weight,
+            boolean fillsLabelTests,
+            SiteFindings mistakes,
             SiteFindings warnings) {
         this.dead = dead;
         sites = new StatedSites(residences, bagPlaces.keySet());
@@ -64,7 +65,7 @@ final class RuleBook {
         this.warnings = warnings;
         this.globs = new Globs(inventory, mistakes, warnings);
         this.templates = new Templates(parsed, globs, weight, mistakes, warnings, fillsLabelTests);
-this.contested = new ContestedPoints(inventory, warnings);
+        this.contested = new ContestedPoints(inventory, warnings);
         this.leftStanding = new LeftStanding(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);
         labels = new LabelValues(inventory, globs, mistakes);
@@ -119,8 +120,8 @@ this.contested = new ContestedPoints(inventory, warnings);
                                 : template.outputs().get(0).device(),
                         turn -> {
                             RuleFile.InterlockTemplate written = turn.writeOut(template);
-if (claim("the name", written.name(), rulePlaces, file, template.line())) {
-book.add(file, written);
+                            if (claim("the name", written.name(), rulePlaces, file, template.line())) {
+                                book.add(file, written);
                             }
                         });
             }
@@ -135,15 +136,12 @@ book.add(file, written);
         long heldBytes = template.holds().stream().mapToLong(Tuple::heapBytes).sum();
         templates.expand(file, template.line(), template.loops(), template.name(), turn -> {
             RuleFile.BagTemplate written = turn.writeOut(template);
-String name = written.name();
+            String name = written.name();
             if (needsVersion4) {
                 needingVersion4.add(name);
             }
             weight.add(template.holds().size(), name.length() + heldBytes);
-            declare(
-                    new StoreBag(name, written.holds()),
-                    file,
-                    template.line());
+            declare(new StoreBag(name, written.holds()), file, template.line());
         });
     }
 
@@ -185,8 +183,7 @@ String name = written.name();
         int firstOfElse = written.when().size() + written.actions().size();
         List<Line> lines = written.lines();
         Map<Integer, Line> settled = template.needsVersion4()
-                ? new RuleLookups(template, file, globs, labels, mistakes)
-                        .lines(derived)
+                ? new RuleLookups(template, file, globs, labels, mistakes).lines(derived)
                 : Map.of();
         if (settled == null) {
             return;
@@ -194,9 +191,7 @@ String name = written.name();
         List<Integer> numbers = new ArrayList<>(0);
         for (int position = 0; position < lines.size() && templates.hasRoom(); position++) {
             int number = template.lineNumbers().get(position);
-            Line filled = template.needsVersion4()
-                    ? settled.get(position)
-                    : lines.get(position);
+            Line filled = template.needsVersion4() ? settled.get(position) : lines.get(position);
             if (filled == null) {
                 continue;
             }
@@ -288,13 +283,11 @@ String name = written.name();
         }
     }
 
-    
-
     private List<Line> expanded(Line line, Where where, String file, int number) {
         String bag = line.bag();
-if (bag == null) {
-return List.of(line);
-}
+        if (bag == null) {
+            return List.of(line);
+        }
         if (Glob.isGlob(bag)) {
             List<String> devices = globs.devices(bag, where, file, number);
             if (devices.isEmpty()) {
@@ -307,8 +300,8 @@ return List.of(line);
             return each;
         }
         if (line instanceof Line.Seek && Names.isHealth(bag)) {
-return List.of(line);
-}
+            return List.of(line);
+        }
         SiteDevice named = inventory.device(bag);
         if (named != null && named.outOfService()) {
             warnings.add(file, number, bag, () -> bag + " is out of service, and this line still needs it");

@@ -1,6 +1,5 @@
 package org.rouse.site;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Glob;
@@ -31,15 +30,10 @@ final class RuleLookups {
     private final SiteFindings mistakes;
     private boolean isMistaken;
 
-    RuleLookups(
-            RuleFile.RuleTemplate template,
-            
-            String file,
-            Globs globs,
-            LabelValues labels,
-            SiteFindings mistakes) {
+    RuleLookups(RuleFile.RuleTemplate template, String file, Globs globs, LabelValues labels, SiteFindings mistakes) {
+
         this.template = template;
-this.file = file;
+        this.file = file;
         this.globs = globs;
         this.labels = labels;
         this.mistakes = mistakes;
@@ -144,7 +138,8 @@ this.file = file;
             return null;
         }
         boolean isEqual = IntStream.range(0, 2)
-                .anyMatch(side -> lookupOf(sides.get(side)) instanceof Lookup.Label && globs.labelHas(texts.get(side), texts.get(1 - side)));
+                .anyMatch(side -> lookupOf(sides.get(side)) instanceof Lookup.Label
+                        && globs.labelHas(texts.get(side), texts.get(1 - side)));
         return isEqual == (relation == Relation.EQUAL);
     }
 

@@ -22,14 +22,21 @@ public final class SiteLoader {
         return load(
                 files,
                 helper,
-                new SiteWeight(files, SiteWeight.ANY_HEAP, false), true, new SiteFindings(),
+                new SiteWeight(files, SiteWeight.ANY_HEAP, false),
+                true,
+                new SiteFindings(),
                 new SiteFindings());
     }
 
     /** For a coordinator, to which a site that its heap could not hold is a mistake too. */
     public static Site loadWithin(SiteFiles files, long heapBytes) {
         return load(
-                files, Runnable::run, new SiteWeight(files, heapBytes, false), true, new SiteFindings(), new SiteFindings());
+                files,
+                Runnable::run,
+                new SiteWeight(files, heapBytes, false),
+                true,
+                new SiteFindings(),
+                new SiteFindings());
     }
 
     /** For a site that has been in force. What the checks have since come to refuse is only a warning. */
@@ -42,18 +49,30 @@ public final class SiteLoader {
         try {
             return loadStored(files, heapBytes, true);
         } catch (SiteMistakes mistakes) {
-            // Up to release 0.4.0 a variable stayed unfilled in a label's test, so a != that now leaves no device took all.
+            // Up to release 0.4.0 a variable stayed unfilled in a label's test, so a != that now leaves no device took
+            // all.
             return loadStored(files, heapBytes, false);
         }
     }
 
     private static Site loadStored(SiteFiles files, long heapBytes, boolean fillsLabelTests) {
         SiteFindings warnings = new SiteFindings();
-        return load(files, Runnable::run, new SiteWeight(files, heapBytes, true), fillsLabelTests, new SiteFindings(warnings), warnings);
+        return load(
+                files,
+                Runnable::run,
+                new SiteWeight(files, heapBytes, true),
+                fillsLabelTests,
+                new SiteFindings(warnings),
+                warnings);
     }
 
     private static Site load(
-            SiteFiles given, Executor helper, SiteWeight weight, boolean fillsLabelTests, SiteFindings mistakes, SiteFindings warnings) {
+            SiteFiles given,
+            Executor helper,
+            SiteWeight weight,
+            boolean fillsLabelTests,
+            SiteFindings mistakes,
+            SiteFindings warnings) {
         String excess = weight.excess();
         if (excess != null) {
             throw new SiteMistakes(List.of(new Mistake(SiteFiles.DEVICES, 0, excess)));
@@ -74,7 +93,9 @@ public final class SiteLoader {
                 rules.join(),
                 inventory,
                 new DeadRules(inventory, timeZone != null, mistakes, warnings),
-                buildings.residences(), weight, fillsLabelTests,
+                buildings.residences(),
+                weight,
+                fillsLabelTests,
                 mistakes,
                 warnings);
         buildings.checkAgainst(inventory.devices(), book.bags());

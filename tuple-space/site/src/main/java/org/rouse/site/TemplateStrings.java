@@ -1,7 +1,7 @@
 package org.rouse.site;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,14 +26,15 @@ final class TemplateStrings {
     private final SiteWeight weight;
 
     TemplateStrings(
-            Map<String, String> values, String last,
+            Map<String, String> values,
+            String last,
             String file,
             int number,
             SiteFindings mistakes,
             SiteFindings warnings,
             SiteWeight weight) {
         this.values = values;
-this.last = last;
+        this.last = last;
         this.file = file;
         this.number = number;
         this.mistakes = mistakes;
@@ -98,12 +99,13 @@ this.last = last;
         String filled =
                 PLACEHOLDER.matcher(text.text()).replaceAll(found -> Matcher.quoteReplacement(valueOf(found.group(1))));
         if (!Limits.fitsIn(filled, Limits.STRING_BYTES)) {
-            mistakes.stricter().add(
-                    file,
-                    number,
-                    "string",
-                    () -> "with " + last + " filled in, a string has more than " + Limits.STRING_BYTES
-                            + " bytes");
+            mistakes.stricter()
+                    .add(
+                            file,
+                            number,
+                            "string",
+                            () -> "with " + last + " filled in, a string has more than " + Limits.STRING_BYTES
+                                    + " bytes");
             return value;
         }
         weight.add(0, Math.max(0, filled.length() - text.text().length()));

@@ -1,20 +1,21 @@
 package org.rouse.site;
 
-import org.rouse.rules.Rule;
-import org.rouse.rules.Line;
-import org.rouse.rules.Lookup;
-import org.rouse.rules.Where;
-import org.rouse.rules.Aggregate;
-import org.rouse.rules.Setpoint;
-import org.rouse.rules.Names;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import org.rouse.rules.Placeholders;
-import org.rouse.rules.RuleFile;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.Line;
+import org.rouse.rules.Lookup;
+import org.rouse.rules.Names;
+import org.rouse.rules.Placeholders;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleFile;
+import org.rouse.rules.Setpoint;
+import org.rouse.rules.Where;
 
 /**
  * One turn of a template's loops. It writes the template out, with the variables filled into every name and string, so that
@@ -30,18 +31,26 @@ final class TemplateTurn {
     private final boolean fillsLabelTests;
 
     /** The turn outside all loops. Without {@code fillsLabelTests}, a {@code where} reads as it did up to release 0.4.0. */
-    TemplateTurn(String file, SiteFindings mistakes, SiteFindings warnings, SiteWeight weight, boolean fillsLabelTests) {
+    TemplateTurn(
+            String file, SiteFindings mistakes, SiteFindings warnings, SiteWeight weight, boolean fillsLabelTests) {
         this(Map.of(), "", file, mistakes, warnings, weight, fillsLabelTests);
     }
 
-    private TemplateTurn(Map<String, String> values, String last, String file, SiteFindings mistakes, SiteFindings warnings, SiteWeight weight, boolean fillsLabelTests) {
+    private TemplateTurn(
+            Map<String, String> values,
+            String last,
+            String file,
+            SiteFindings mistakes,
+            SiteFindings warnings,
+            SiteWeight weight,
+            boolean fillsLabelTests) {
         this.values = values;
         this.last = last;
         this.file = file;
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.weight = weight;
-this.fillsLabelTests = fillsLabelTests;
+        this.fillsLabelTests = fillsLabelTests;
     }
 
     TemplateTurn with(String variable, String value) {
@@ -51,7 +60,8 @@ this.fillsLabelTests = fillsLabelTests;
     }
 
     RuleFile.BagTemplate writeOut(RuleFile.BagTemplate bag) {
-        return new RuleFile.BagTemplate(bag.line(), fill(bag.name()), List.of(), strings(bag.line()).filled(bag.holds()));
+        return new RuleFile.BagTemplate(
+                bag.line(), fill(bag.name()), List.of(), strings(bag.line()).filled(bag.holds()));
     }
 
     /** A schedule's strings are times, among which the parser takes no braces. */
@@ -62,7 +72,11 @@ this.fillsLabelTests = fillsLabelTests;
                 fill(template.name()),
                 List.of(),
                 template.setting() instanceof Setpoint setpoint
-                        ? new Setpoint(setpoint.declared(), setpoint.min(), setpoint.max(), strings(line).filled(setpoint.unit()))
+                        ? new Setpoint(
+                                setpoint.declared(),
+                                setpoint.min(),
+                                setpoint.max(),
+                                strings(line).filled(setpoint.unit()))
                         : template.setting(),
                 template.label() == null ? null : label(template.label(), line));
     }
@@ -105,15 +119,18 @@ this.fillsLabelTests = fillsLabelTests;
                 firstUses.putIfAbsent(variable, template.lineNumbers().get(place));
             }
         }
-        template.lookups().forEach((variable, lookup) -> lookups.put(variable, lookup(lookup, firstUses.getOrDefault(variable, template.line()))));
+        template.lookups()
+                .forEach((variable, lookup) ->
+                        lookups.put(variable, lookup(lookup, firstUses.getOrDefault(variable, template.line()))));
         int firstOfDo = rule.when().size();
         int firstOfElse = firstOfDo + rule.actions().size();
         return new RuleFile.RuleTemplate(
                 template.line(),
-                rule.named(nameOf(rule.name())).withLines(
-                        lines.subList(0, firstOfDo),
-                        lines.subList(firstOfDo, firstOfElse),
-                        rule.otherwise() == null ? null : lines.subList(firstOfElse, lines.size())),
+                rule.named(nameOf(rule.name()))
+                        .withLines(
+                                lines.subList(0, firstOfDo),
+                                lines.subList(firstOfDo, firstOfElse),
+                                rule.otherwise() == null ? null : lines.subList(firstOfElse, lines.size())),
                 List.of(),
                 template.lineNumbers(),
                 filters,
@@ -127,9 +144,14 @@ this.fillsLabelTests = fillsLabelTests;
         return where.equals(Where.ANYWHERE)
                 ? where
                 : new Where(
-                        !fillsLabelTests ? where.tests() : where.tests().stream()
-                                .map(test -> new Where.Label(strings(number).filled(test.heading()), test.equal(), strings(number).filled(test.text())))
-                                .toList(),
+                        !fillsLabelTests
+                                ? where.tests()
+                                : where.tests().stream()
+                                        .map(test -> new Where.Label(
+                                                strings(number).filled(test.heading()),
+                                                test.equal(),
+                                                strings(number).filled(test.text())))
+                                        .toList(),
                         where.presences().stream()
                                 .map(presence -> new Where.Presence(fill(presence.glob()), presence.wanted()))
                                 .toList());
@@ -158,8 +180,13 @@ this.fillsLabelTests = fillsLabelTests;
             return new Lookup.Total(
                     fill(total.name()),
                     where(total.where(), number),
-                    new Aggregate(written.kind(), written.devices(), strings(number).filled(written.point()),
-                            strings(number).filled(written.condition()), written.quorum(), written.fallback()),
+                    new Aggregate(
+                            written.kind(),
+                            written.devices(),
+                            strings(number).filled(written.point()),
+                            strings(number).filled(written.condition()),
+                            written.quorum(),
+                            written.fallback()),
                     total.quorumIsPercent());
         }
         return lookup instanceof Lookup.OfSetting setting

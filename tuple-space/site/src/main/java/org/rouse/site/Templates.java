@@ -1,16 +1,14 @@
 package org.rouse.site;
 
-import org.rouse.rules.Where;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.rouse.rules.Names;
-import org.rouse.rules.Placeholders;
 import org.rouse.rules.RuleFile;
+import org.rouse.rules.Where;
 
 /** Runs the loops of templates over a site's zones and devices, within a bound on what a site may expand to. */
 final class Templates {
@@ -20,13 +18,19 @@ final class Templates {
     private final Globs globs;
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
-private final SiteWeight weight;
-private final boolean fillsLabelTests;
+    private final SiteWeight weight;
+    private final boolean fillsLabelTests;
     private boolean overflowReported;
 
-    Templates(Map<String, RuleFile> files, Globs globs, SiteWeight weight, SiteFindings mistakes, SiteFindings warnings, boolean fillsLabelTests) {
-this.warnings = warnings;
-this.fillsLabelTests = fillsLabelTests;
+    Templates(
+            Map<String, RuleFile> files,
+            Globs globs,
+            SiteWeight weight,
+            SiteFindings mistakes,
+            SiteFindings warnings,
+            boolean fillsLabelTests) {
+        this.warnings = warnings;
+        this.fillsLabelTests = fillsLabelTests;
         this.files = files;
         this.weight = weight;
         this.globs = globs;
@@ -36,11 +40,12 @@ this.fillsLabelTests = fillsLabelTests;
     /** Calls {@code each} for every turn in which the file reaches the building of {@code place}. An inner loop may be empty for some turns, but not for all of them. */
     void expand(String file, int line, List<RuleFile.Loop> loops, String place, Consumer<TemplateTurn> each) {
         RuleFile source = requireNonNull(files.get(file));
-        int reached = run(file, line, loops, 0, new TemplateTurn(file, mistakes, warnings, weight, fillsLabelTests), turn -> {
-            if (source.reach().isEmpty() || source.reaches(Names.building(turn.fill(place)))) {
-                each.accept(turn);
-            }
-        });
+        int reached =
+                run(file, line, loops, 0, new TemplateTurn(file, mistakes, warnings, weight, fillsLabelTests), turn -> {
+                    if (source.reach().isEmpty() || source.reaches(Names.building(turn.fill(place)))) {
+                        each.accept(turn);
+                    }
+                });
         if (!hasRoom()) {
             if (!overflowReported) {
                 overflowReported = true;
@@ -72,7 +77,13 @@ this.fillsLabelTests = fillsLabelTests;
     }
 
     /** Returns how many loops, at most, had a value at once. */
-    private int run(String file, int line, List<RuleFile.Loop> loops, int depth, TemplateTurn turn, Consumer<TemplateTurn> each) {
+    private int run(
+            String file,
+            int line,
+            List<RuleFile.Loop> loops,
+            int depth,
+            TemplateTurn turn,
+            Consumer<TemplateTurn> each) {
         if (!hasRoom()) {
             return depth;
         }
@@ -89,7 +100,8 @@ this.fillsLabelTests = fillsLabelTests;
         for (String zone : values(loop, glob, varies ? Where.ANYWHERE : loop.where(), file, line)) {
             TemplateTurn inner = turn.with(loop.variable(), zone);
             Where where = inner.where(loop.where(), line);
-            if ((!varies || !values(loop, zone, where, file, line).isEmpty()) && globs.meetsPresences(where, file, line)) {
+            if ((!varies || !values(loop, zone, where, file, line).isEmpty())
+                    && globs.meetsPresences(where, file, line)) {
                 reached = Math.max(reached, run(file, line, loops, depth + 1, inner, each));
             }
         }

@@ -1,9 +1,10 @@
 package org.rouse.site;
 
-import org.rouse.rules.Line;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 
 class LabelListsTest {
@@ -28,16 +29,22 @@ class LabelListsTest {
     void valuesThatAnEarlierImportJoinedWithSpacesArePointedOut() {
         Site site = SiteLoader.load(SmallSite.files(
                 RULE.formatted(PUT + "kind = \"supply\""),
-                "b,gw,5,yes,exhaust", "b,gw,5,yes,exhaust supply", "kind", "brick_class"));
+                "b,gw,5,yes,exhaust",
+                "b,gw,5,yes,exhaust supply",
+                "kind",
+                "brick_class"));
 
         assertThat(SmallSite.warnings(site)).singleElement().asString().contains("exhaust supply", "|");
     }
 
     private static List<String> commanded(String line) {
-        return load(line).rules().get(0).actions().stream().map(put -> ((Line.Put) put).bag()).toList();
+        return load(line).rules().get(0).actions().stream()
+                .map(put -> ((Line.Put) put).bag())
+                .toList();
     }
 
     private static Site load(String line) {
-        return SiteLoader.load(SmallSite.files(RULE.formatted(line), "b,gw,5,yes,exhaust", "b,gw,5,yes,Exhaust | supply"));
+        return SiteLoader.load(
+                SmallSite.files(RULE.formatted(line), "b,gw,5,yes,exhaust", "b,gw,5,yes,Exhaust | supply"));
     }
 }

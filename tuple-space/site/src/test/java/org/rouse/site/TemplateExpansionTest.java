@@ -1,15 +1,16 @@
 package org.rouse.site;
 
-import java.util.regex.Pattern;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.rouse.rules.RuleText;
-import java.util.List;
 
 /** Compares random templates with their text written out for each zone. */
 class TemplateExpansionTest {
@@ -52,14 +53,16 @@ class TemplateExpansionTest {
                             rule NAME LOOP; when; rd {z}/temp ("celsius", ?t > 24); %s; %s; do; %s; %s; end
                             never not-NAME LOOP; {z}/fan ("speed", > 50); %s; end
                             """.formatted(
-                            pick(CONDITIONS, random),
-                            pick(CONDITIONS, random),
-                            pick(ACTIONS, random),
-                            pick(ACTIONS, random),
-                            pick(OUTPUTS, random)))
+                                    pick(CONDITIONS, random),
+                                    pick(CONDITIONS, random),
+                                    pick(ACTIONS, random),
+                                    pick(ACTIONS, random),
+                                    pick(OUTPUTS, random)))
                     .replaceAll(dollar -> pick(STRINGS, random));
             String writtenOut = ZONES.stream()
-                    .map(zone -> text.replace(" LOOP", "").replace("NAME", "r--" + zone).replace("{z}", zone))
+                    .map(zone -> text.replace(" LOOP", "")
+                            .replace("NAME", "r--" + zone)
+                            .replace("{z}", zone))
                     .collect(Collectors.joining());
 
             assertThat(meaning(load(text.replace("LOOP", "for z in h/lab-*").replace("NAME", "r"))))
@@ -122,9 +125,13 @@ class TemplateExpansionTest {
                     """.replace("N", number));
         }
         return SiteFiles.of(Map.of(
-                "gateways.csv", "gateway\ngw\n",
-                "devices.csv", devices.toString(),
-                "points.csv", points.toString(),
-                "rules/a.rules", "bag h/state\n" + rules));
+                "gateways.csv",
+                "gateway\ngw\n",
+                "devices.csv",
+                devices.toString(),
+                "points.csv",
+                points.toString(),
+                "rules/a.rules",
+                "bag h/state\n" + rules));
     }
 }

@@ -1,10 +1,11 @@
 package org.rouse.site;
 
-import org.rouse.rules.Rule;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.rouse.rules.RuleText;
+
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
 
 class WatchingRulesTest {
     private static final String HOLD = "hold h/lab/damper-a (\"position\", 10)";
@@ -15,7 +16,8 @@ class WatchingRulesTest {
         for (String live : List.of(rule("auto", RELEASE), rule("stop", HOLD) + rule("auto", RELEASE))) {
             List<Rule> alone = SiteLoader.load(SmallSite.files(live)).rules();
             for (String line : List.of(HOLD, HOLD + " for 5s", HOLD + " as night", RELEASE)) {
-                assertThat(SiteLoader.load(SmallSite.files(watching(line) + live)).rules())
+                assertThat(SiteLoader.load(SmallSite.files(watching(line) + live))
+                                .rules())
                         .filteredOn(rule -> !rule.watchOnly())
                         .as(line)
                         .isEqualTo(alone);

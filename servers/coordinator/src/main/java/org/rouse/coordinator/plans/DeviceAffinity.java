@@ -27,9 +27,9 @@ final class DeviceAffinity {
     DeviceAffinity(Site site) {
         SortedMap<String, List<SortedSet<String>>> setsByCell = new TreeMap<>();
         for (Rule rule : site.rules()) {
-if (rule.watchOnly()) {
-continue;
-}
+            if (rule.watchOnly()) {
+                continue;
+            }
             SortedMap<String, SortedSet<String>> calledByCell = new TreeMap<>();
             Set<String> all = new HashSet<>();
             for (Line line : rule.lines()) {
