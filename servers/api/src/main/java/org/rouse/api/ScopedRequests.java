@@ -202,7 +202,7 @@ final class ScopedRequests {
                         .addAllTimelines(each(found.getTimelinesList(), row -> filter.timeline(building, row)))
                         .build();
             case CELLS, WAITS, METRICS -> readable.covers(building) ? found : none;
-            case DISABLED, UNRECOGNIZED -> none;
+            case DISABLED, PROGRESS, UNRECOGNIZED -> none;
         };
     }
 

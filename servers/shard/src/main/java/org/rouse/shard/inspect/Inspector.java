@@ -33,6 +33,7 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Rule;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
+import org.rouse.shard.firing.MovingRules;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.PendingParts;
@@ -116,6 +117,8 @@ public final class Inspector {
                         .setRule(order.getRule())
                         .setLeftMs((order.getUntilSteadyUs() - context.steadyUs()) / 1000 + 1)
                         .setBy(order.getBy()));
+            case PROGRESS ->
+                request.getProgressOfList().forEach(rule -> found.addProgress(MovingRules.progressOf(context, rule)));
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()

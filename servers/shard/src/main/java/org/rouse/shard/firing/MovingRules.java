@@ -1,0 +1,50 @@
+package org.rouse.shard.firing;
+
+import org.rouse.messages.proto.RuleProgress;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Rest;
+import org.rouse.shard.state.ShardState;
+
+/** Reads a rule's match, timer and rest in the home that it leaves, and logs them in its next. */
+public final class MovingRules {
+    private MovingRules() {}
+
+    public static RuleProgress progressOf(LeaderContext context, long rule) {
+        RuleProgress.Builder progress = RuleProgress.newBuilder().setRule(rule);
+        Mark mark = context.state().mark(rule);
+        if (mark != null) {
+            progress.setMatchedForUs(context.steadyUs() - Math.max(0, mark.getSinceSteadyUs()));
+        }
+        if (mark != null && mark.getFired()) {
+            progress.setFiredWith(mark.getSignature());
+        }
+        Long restingUs = context.state().restingSinceUs(rule);
+        if (restingUs != null) {
+            progress.setRestedForUs(restingUs == ShardState.UNDATED ? 0 : context.steadyUs() - restingUs);
+        }
+        return progress.build();
+    }
+
+    /** Call it once the plan with the rule is installed, and before the rule is reviewed. */
+    public static void takeUp(LeaderContext context, RuleProgress progress) {
+        if (progress.hasMatchedForUs()) {
+            context.log()
+                    .record(Fact.newBuilder()
+                            .setMarked(Mark.newBuilder()
+                                    .setRule(progress.getRule())
+                                    .setMatching(true)
+                                    .setSinceSteadyUs(context.steadyUs() - progress.getMatchedForUs())
+                                    .setFired(progress.hasFiredWith())
+                                    .setSignature(progress.getFiredWith())));
+        }
+        if (progress.hasRestedForUs()) {
+            context.log()
+                    .record(Fact.newBuilder()
+                            .setRested(Rest.newBuilder()
+                                    .setRule(progress.getRule())
+                                    .setSinceSteadyUs(context.steadyUs() - progress.getRestedForUs())));
+        }
+    }
+}
