@@ -53,6 +53,7 @@ final class Group {
     private List<String> founders = List.of();
 
     private long directoryVersion;
+    private long forcedInVersion = -1;
     private long appliedBytes;
 
     /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
@@ -62,6 +63,7 @@ final class Group {
             NodeHeartbeats peers,
             SiteReach reach,
             List<String> listed,
+            ListedPlaces places,
             boolean listsTheFirst) {}
 
     Group(Placement placement, Loop loop, Node node, long firstCallId, Supplier<ReplicatedService> services) {
@@ -142,8 +144,8 @@ final class Group {
     void forceRecovery() {
         loop.execute(() -> {
             Member held = member;
-            if (held != null) {
-                held.forceRecovery();
+            if (held != null && held.forceRecovery()) {
+                forcedInVersion = directoryVersion;
             }
         });
     }
@@ -237,6 +239,16 @@ final class Group {
         return holdersSince.getOrDefault(holder, Long.MAX_VALUE);
     }
 
+    /** Only on the loop. Whether a lone member may take these in. One that was forced has them on its own disk already. */
+    boolean mayGrowTo(List<String> wanted) {
+        long news = wanted.stream()
+                .filter(holder -> !holder.equals(self()))
+                .mapToLong(this::holderSince)
+                .max()
+                .orElse(forcedInVersion);
+        return news <= forcedInVersion || new Witnesses(node, node.peers.census()).haveHeardOf(news);
+    }
+
     /** Only on the loop. It measures the group's work, whichever node leads and however fast that is. */
     long appliedBytes() {
         return appliedBytes;
@@ -267,12 +279,11 @@ final class Group {
         founders = place.getFoundersList();
         boolean founder = place.getFoundersList().contains(self())
                 && !place.getDepartedList().contains(self());
-        List<String> others =
-                place.getHoldersList().stream().filter(n -> !n.equals(self())).toList();
         Member opened = founder
                 ? node.replicas.start(
                         name, place.getFoundersList(), loop, new Watched(fresh), new GroupOutlook(this, node))
-                : node.replicas.join(name, others, loop, new Watched(fresh), new GroupOutlook(this, node));
+                : node.replicas.join(
+                        name, place.getHoldersList(), loop, new Watched(fresh), new GroupOutlook(this, node));
         fresh.attach(opened);
         service = fresh;
         member = opened;

@@ -1,11 +1,11 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.peers.PeerSurvey;
+import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.replication.HostKnowledge;
@@ -13,6 +13,9 @@ import org.rouse.replication.HostKnowledge;
 /** Keeps a member with an empty or old disk from starting a second past for a group that has one elsewhere. */
 record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     private static final String LISTENING = "listening for the other coordinators";
+    private static final String CATCHING_UP = "catching up, since its disk is older than another node's";
+    /** How long a site's only coordinator tries its line before it takes that for down. */
+    private static final long TRYING_THE_LINE_US = 3_000_000;
 
     @Override
     public String againstFounding() {
@@ -31,10 +34,13 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
                     + ", and restore a backup";
         }
         if (!catalog) {
-            return "";
+            return placement.getFoundersCount() > 1 || isInTouchWithTheCatalog(census)
+                    ? ""
+                    : againstTrustingTheDirectory(census);
         }
         // One more than a majority, like a recovery, so that one who remembers is among them even if a disk is empty.
-        String tooFew = againstActingUnheard(census, 2, "founding a cluster");
+        String tooFew =
+                againstActingUnheard(census, new Witnesses(node, census).listedFor(""), 2, "founding a cluster");
         return tooFew.isEmpty() ? againstOverlookingALoneNode(census) : tooFew;
     }
 
@@ -51,17 +57,66 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     }
 
     @Override
-    public String againstLeadingAlone(boolean forced) {
+    public String againstLeadingAlone(boolean vouchedFor) {
         PeerSurvey census = node.peers().census();
         if (!census.hasListened()) {
             return LISTENING;
         }
         if (isAheadElsewhere(census)) {
-            return "catching up, since its disk is older than another node's";
+            return CATCHING_UP;
         }
-        return forced
+        if (vouchedFor) {
+            return "";
+        }
+        String doubt = againstTrustingTheDirectory(census);
+        return doubt.isEmpty()
+                ? againstOverlookingHolders(census, List.of(node.transport().self()))
+                : doubt;
+    }
+
+    @Override
+    public String againstCountingEmptyLogs(List<String> otherVoters) {
+        PeerSurvey census = node.peers().census();
+        return census.isBehind() ? CATCHING_UP : againstOverlookingHolders(census, otherVoters);
+    }
+
+    private String againstTrustingTheDirectory(PeerSurvey census) {
+        List<String> witnesses =
+                new Witnesses(node, census).rememberingFor(group.placement().getSite());
+        if (witnesses.size() <= 1
+                && !group.placement().getSite().isEmpty()
+                && !isInTouchWithTheCatalog(census)
+                && !node.peers().hasListenedFor(TRYING_THE_LINE_US)) {
+            return LISTENING;
+        }
+        node.peers().visit(witnesses);
+        return againstActingUnheard(
+                census, witnesses, 1, "going on from a disk that may be from before the cluster grew");
+    }
+
+    /** Any holder may have become a voter in a log that this disk has forgotten, so each must show that its own is no newer. */
+    private String againstOverlookingHolders(PeerSurvey census, List<String> accountedFor) {
+        Leaderless own = group.logEnd();
+        Map<String, Leaderless> logs = census.leaderless(group.name());
+        List<String> unheard = group.placement().getHoldersList().stream()
+                .filter(holder -> {
+                    Leaderless theirs = logs.get(holder);
+                    return !accountedFor.contains(holder)
+                            && (theirs == null || ForcedRecovery.BY_LOG.compare(theirs, own) > 0);
+                })
+                .toList();
+        return unheard.isEmpty()
                 ? ""
-                : againstActingUnheard(census, 1, "going on from a disk that may be from before the cluster grew");
+                : "waiting for " + String.join(", ", unheard) + ", which may hold newer commits than this disk."
+                        + " Start or reconnect them, with an empty disk if need be. Forcing recovery may lose commits";
+    }
+
+    private boolean isInTouchWithTheCatalog(PeerSurvey census) {
+        Heartbeat own = node.peers().heartbeat(node.transport().self());
+        return census.isLed(Directories.CATALOG)
+                || (own != null
+                        && own.getLeadsList().stream()
+                                .anyMatch(lead -> lead.getGroup().equals(Directories.CATALOG)));
     }
 
     @Override
@@ -88,13 +143,7 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
                 || census.anyLeaderlessLog(group.name(), theirs -> ForcedRecovery.BY_LOG.compare(theirs, own) > 0);
     }
 
-    private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {
-        Set<String> known = new TreeSet<>(node.listed());
-        known.removeAll(census.own().getRemovedList());
-        // A site has to start again with its line down.
-        if (!group.placement().getSite().isEmpty()) {
-            known.retainAll(Places.nodesAt(census.own(), group.placement().getSite()));
-        }
+    private String againstActingUnheard(PeerSurvey census, List<String> known, int overHalf, String act) {
         List<String> silent = known.stream()
                 .filter(peer ->
                         !peer.equals(node.transport().self()) && !census.kin().containsKey(peer))

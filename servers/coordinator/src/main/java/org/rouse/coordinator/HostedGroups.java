@@ -116,6 +116,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 peers,
                 reach,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
+                places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayService(loop, transport);

@@ -178,6 +178,9 @@ final class MembershipReconciler {
             return false;
         }
         List<String> wanted = placement.getWantedList();
+        if (member.members().size() == 1 && !group.mayGrowTo(wanted)) {
+            return false;
+        }
         // Even when the voters are as wanted: the member may still be carrying out an earlier wish.
         member.changeMembers(wanted);
         if (placement.getHoldersCount() > wanted.size()) {

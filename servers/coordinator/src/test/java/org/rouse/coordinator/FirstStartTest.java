@@ -316,19 +316,25 @@ class FirstStartTest {
     }
 
     @Test
-    void aForcedSurvivorLeadsAgainAfterAPowerCut() {
+    void aForcedSurvivorKeepsItsCommitsThroughAPowerCutAndLeadsOnceItIsForcedAgain() {
         TestOperator site = new TestOperator(3, 3, 1);
         site.kill(2, 3);
         site.waitS(5);
         site.force(1);
         site.waitS(5);
         site.resume(1, "b1");
+        site.commit(1, "b1", "before");
 
         site.kill(1);
         site.start(1);
         site.waitS(5);
+        assertThat(site.put(1, "b1", "unvouched").getUnavailable()).contains("coordinator-2, coordinator-3");
+        site.force(1);
+        site.waitS(5);
+        site.resume(1, "b1");
 
         site.commit(1, "b1", "alone");
+        assertThat(site.notes(1, "b1")).isEqualTo(2);
     }
 
     @Test

@@ -58,6 +58,8 @@ final class Election {
 
     /** Those of them whose logs are as new as this one. */
     private final Set<String> level = new HashSet<>();
+    /** The voters whose last answer showed an empty log. */
+    private final Set<String> empty = new HashSet<>();
 
     private final TreeMap<String, Long> answeredUs = new TreeMap<>();
     private @Nullable VoteAsk ask;
@@ -222,6 +224,11 @@ final class Election {
     void answered(String voter, Envelope message) {
         VoteAnswer answer = message.getVoteAnswer();
         answeredUs.put(voter, memberContext.nowUs());
+        if (answer.hasLast() && answer.getLast().getIndex() == 0) {
+            empty.add(voter);
+        } else {
+            empty.remove(voter);
+        }
         if (ask != null && answer.getTrial() == ask.getTrial() && answer.getTerm() == ask.getTerm()) {
             answerers.add(voter);
         }
@@ -251,6 +258,9 @@ final class Election {
             return "waiting to hear from the leader of " + String.join(", ", voters);
         }
         String against = againstStanding();
+        if (against.isEmpty() && voters.size() - silent.size() >= Quorum.recoverySize(voters.size())) {
+            against = againstRecovering();
+        }
         if (!against.isEmpty()) {
             return against;
         }
@@ -267,7 +277,15 @@ final class Election {
         if (raft.lastIndex() == 0) {
             return memberContext.hostKnowledge().againstFounding();
         }
-        return raft.voters().size() == 1 ? memberContext.hostKnowledge().againstLeadingAlone(raft.epoch() > 0) : "";
+        return raft.voters().size() == 1 ? memberContext.hostKnowledge().againstLeadingAlone(boot.isVouchedFor()) : "";
+    }
+
+    private String againstRecovering() {
+        List<String> others =
+                raft.voters().stream().filter(voter -> !empty.contains(voter)).toList();
+        return raft.lastIndex() > 0 && others.size() < raft.voters().size()
+                ? memberContext.hostKnowledge().againstCountingEmptyLogs(others)
+                : "";
     }
 
     /** Its links may have got worse since the leader was last heard, so this is judged afresh. */
@@ -355,6 +373,9 @@ final class Election {
             return;
         }
         boolean recovering = quorum.ordinary() == Quorum.NONE;
+        if (recovering && !againstRecovering().isEmpty()) {
+            return;
+        }
         if (!current.getTrial()) {
             if (raft.lastIndex() == 0 && counted.size() == raft.voters().size()) {
                 boot.heardOfFounding(counted.stream().map(Grant::boot).toList());

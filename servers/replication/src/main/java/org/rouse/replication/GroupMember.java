@@ -377,6 +377,7 @@ final class GroupMember implements Member {
                 memberContext.self(),
                 term);
         Snapshot snapshot = roles.seize(term);
+        boot.forced();
         Standing standing = Standing.newBuilder().setEpoch(term).setTerm(term).build();
         store.save(snapshot, file -> restart(store.replace(standing, snapshot, file)));
     }

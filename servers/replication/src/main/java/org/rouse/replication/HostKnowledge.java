@@ -15,15 +15,26 @@ public interface HostKnowledge {
         }
 
         @Override
-        public String againstLeadingAlone(boolean forced) {
+        public String againstLeadingAlone(boolean vouchedFor) {
+            return "";
+        }
+
+        @Override
+        public String againstCountingEmptyLogs(List<String> otherVoters) {
             return "";
         }
     };
 
     String againstFounding();
 
-    /** {@code forced} says that an operator has made it the only voter. */
-    String againstLeadingAlone(boolean forced);
+    /** {@code vouchedFor} says that since its start it has rejoined, or an operator has made it the only voter. */
+    String againstLeadingAlone(boolean vouchedFor);
+
+    /**
+     * For a recovery that rests on votes of empty logs. Those voters may have left, and be about to join a group that has gone on
+     * elsewhere. {@code otherVoters} are the rest.
+     */
+    String againstCountingEmptyLogs(List<String> otherVoters);
 
     /** The member that would be handed the lead anyway, or empty. */
     default String preferredLeader() {

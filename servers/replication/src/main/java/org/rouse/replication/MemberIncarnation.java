@@ -14,6 +14,7 @@ import org.rouse.replication.proto.Rejoined;
 final class MemberIncarnation {
     private final Rejoined record;
     private boolean rejoined;
+    private boolean forced;
     private List<Long> foundingBoots = List.of();
 
     /** The clock is mixed in so that a host which repeats its seed still gets a fresh nonce. */
@@ -35,6 +36,15 @@ final class MemberIncarnation {
 
     boolean hasRejoined() {
         return rejoined;
+    }
+
+    void forced() {
+        forced = true;
+    }
+
+    /** Whether its log is known not to be an earlier copy. A forced recovery vouches only for the life in which it was ordered. */
+    boolean isVouchedFor() {
+        return rejoined || forced;
     }
 
     /** Empty unless this life is among them. */

@@ -81,14 +81,13 @@ public final class ReplicaNode {
                 : open(group, founders, loop, machine, hostKnowledge);
     }
 
-    /** Like {@link #start}, but never founds the group: with nothing on disk, it waits for a leader to add it. */
+    /** Like {@link #start}, but never founds the group: with nothing on disk, it waits for a leader to add it. The members may be any number. */
     public Member join(String group, List<String> members, Loop loop, Replica.Machine machine) {
         return join(group, members, loop, machine, HostKnowledge.NONE);
     }
 
     public Member join(
             String group, List<String> members, Loop loop, Replica.Machine machine, HostKnowledge hostKnowledge) {
-        checkMembers(group, members);
         List<String> others =
                 members.stream().filter(node -> !node.equals(transport.self())).toList();
         return open(group, others.isEmpty() ? List.of("an unknown node") : others, loop, machine, hostKnowledge);

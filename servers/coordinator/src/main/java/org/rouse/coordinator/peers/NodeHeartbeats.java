@@ -81,7 +81,7 @@ public final class NodeHeartbeats {
     private Directory heldWhenFetching = Directory.getDefaultInstance();
     private String fetchingFrom = "";
     private long complainAtUs = Long.MIN_VALUE;
-    private volatile long listenedUs = Long.MAX_VALUE;
+    private volatile long startedUs = Long.MAX_VALUE;
     private volatile long inTouchUntilUs = Long.MIN_VALUE;
     private volatile long tickedUs = Long.MAX_VALUE;
     private volatile long awakeAgainUs = Long.MIN_VALUE;
@@ -142,7 +142,7 @@ public final class NodeHeartbeats {
     public void start() {
         loop.execute(() -> {
             post.listen(loop, this::received);
-            listenedUs = loop.nowUs() + LISTEN_US;
+            startedUs = loop.nowUs();
             fitness.start(loop.nowUs(), node.directory().getVersion() > 0);
             tick();
         });
@@ -224,7 +224,12 @@ public final class NodeHeartbeats {
                 }
             });
         }
-        return new PeerSurvey(node.directory(), node.mark(), others, loop.nowUs() >= listenedUs);
+        return new PeerSurvey(node.directory(), node.mark(), others, hasListenedFor(LISTEN_US));
+    }
+
+    /** Any thread may ask. */
+    public boolean hasListenedFor(long spanUs) {
+        return loop.nowUs() - spanUs >= startedUs;
     }
 
     /** Whether this node stood still for so long that the catalog may have gone on without it, and has yet to hear. Any thread may ask. */
