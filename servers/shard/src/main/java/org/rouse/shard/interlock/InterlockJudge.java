@@ -14,10 +14,13 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Interlock;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 
@@ -28,6 +31,8 @@ import org.rouse.tuples.Value;
  * an output take a new unsafe value, and each other term may hold at some time in that stage. Its devices act in any order, so that is
  * before the stage or after any of its ops. A term that is sure not to hold stays so until another transaction passes this same test, and
  * that one sees these ops as undecided, pending or owed.
+ *
+ * <p>While the interlock is broken, an unsafe value passes if it improves on all that the output would otherwise have in its time.
  */
 public final class InterlockJudge {
     private static final String OPENING = "the interlock ";
@@ -94,9 +99,16 @@ public final class InterlockJudge {
         List<Move> moves = new ArrayList<>();
         for (Op op : stage) {
             PlayedOutput output = outputOf(op);
-            Value from = output.commanded();
-            for (Value value : output.play(op)) {
-                if (!isBroken || !isNearerToSafe(output.term.condition(), from, value)) {
+            PriorityLayers earlier = output.withOthers();
+            Op played = withItsReleases(op, stage);
+            List<Op> unsafe = new ArrayList<>(output.play(played));
+            if (isBroken && output.hidesUnsafe(played)) {
+                unsafe.add(played);
+            }
+            for (Op command : unsafe) {
+                Value value = output.valueOf(command);
+                if (!isBroken
+                        || !isTowardSafety(output.term.condition(), output.displacedBy(command, earlier), value)) {
                     moves.add(new Move(op, output, value));
                 }
             }
@@ -158,6 +170,22 @@ public final class InterlockJudge {
 
     static List<String> place(Op op) {
         return List.of(op.getBag(), op.getEntry().getTuple().getFields(0).getText());
+    }
+
+    /** A {@code safety} put and the releases that it brings move their output once. */
+    private static Op withItsReleases(Op op, List<Op> stage) {
+        return op.getVerb() == Verb.PUT
+                        && stage.stream()
+                                .anyMatch(other ->
+                                        other.getPreempts() && place(other).equals(place(op)))
+                ? op.toBuilder().setPriority(Urgency.SAFETY).build()
+                : op;
+    }
+
+    /** Whether the value is nearer to safe than one of those that it displaces, and further than none. */
+    private static boolean isTowardSafety(Condition condition, List<Value> displaced, Value value) {
+        return displaced.stream().anyMatch(from -> !from.equals(value))
+                && displaced.stream().allMatch(from -> from.equals(value) || isNearerToSafe(condition, from, value));
     }
 
     private static boolean isNearerToSafe(Condition condition, Value from, Value to) {

@@ -14,7 +14,6 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.state.PriorityLayers;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -135,8 +134,7 @@ public final class InterlockStatus {
                 .filter(other -> other.getValue() == OutputOutlook.Doubt.OVERRIDE)
                 .map(Map.Entry::getKey)
                 .findFirst()
-                .orElseGet(() ->
-                        PriorityLayers.value(outlook.commanded().reachable().get(0)));
+                .orElseGet(() -> outlook.valueOf(outlook.commanded().reachable().get(0)));
         if (term.condition().accepts(value)) {
             return Optional.of(() -> device + " stands at " + Tuple.point(term.point(), value));
         }

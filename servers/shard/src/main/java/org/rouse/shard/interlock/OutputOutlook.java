@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.WiredSpecs;
+import org.rouse.messages.WrittenValues;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Holding;
@@ -33,13 +36,17 @@ import org.rouse.tuples.Value;
  * @param unknown why it may stand anywhere, or null
  * @param owed the ops that earlier commits have yet to carry out after {@code then}
  * @param undecided the ops of other transactions that may yet commit
+ * @param written the value that the output takes for a command
+ * @param runOut the holds whose time is over, and whose end has yet to be logged
  */
 public record OutputOutlook(
         PriorityLayers commanded,
         Map<Value, Doubt> lingering,
         @Nullable Doubt unknown,
         List<Op> owed,
-        List<Op> undecided) {
+        List<Op> undecided,
+        UnaryOperator<Value> written,
+        List<Op> runOut) {
     /** Why an output may not stand as it is commanded. */
     public enum Doubt {
         PENDING("it has yet to apply a commit", true),
@@ -59,8 +66,13 @@ public record OutputOutlook(
         }
     }
 
+    /** Where the command takes the output. */
+    Value valueOf(Op command) {
+        return written.apply(PriorityLayers.value(command));
+    }
+
     public OutputOutlook with(List<Op> otherOwed, List<Op> otherUndecided) {
-        return new OutputOutlook(commanded, lingering, unknown, otherOwed, otherUndecided);
+        return new OutputOutlook(commanded, lingering, unknown, otherOwed, otherUndecided, written, runOut);
     }
 
     /**
@@ -79,6 +91,8 @@ public record OutputOutlook(
                 .orElseGet(() -> Tuple.point(
                         point,
                         Protos.value(spec.getPoints(Plan.pointIndex(spec, key)).getInitial())));
+        PointSpec rating = spec.getPoints(Plan.pointIndex(spec, key));
+        UnaryOperator<Value> written = command -> WrittenValues.of(spec, rating, command);
         Map<Value, Doubt> lingering = new LinkedHashMap<>(0);
         List<Holding> kept = new ArrayList<>(0);
         List<Op> reachable = device.holds().isEmpty()
@@ -89,7 +103,7 @@ public record OutputOutlook(
                 kept.add(hold);
             } else if (reachable.contains(hold.getOp())
                     && ActuatorHolds.endsUs(hold, nowUs) + ActuatorHolds.BRIEF_MAY_LAG_US > aliveUs) {
-                lingering.put(PriorityLayers.value(hold.getOp()), Doubt.HOLD_UNCONFIRMED);
+                lingering.put(written.apply(PriorityLayers.value(hold.getOp())), Doubt.HOLD_UNCONFIRMED);
             }
         }
         Doubt unknown = null;
@@ -97,7 +111,7 @@ public record OutputOutlook(
             List<TupleData> earlier = part.getEarlierList().stream()
                     .filter(tuple -> tuple.getFields(0).getText().equals(point))
                     .toList();
-            earlier.forEach(tuple -> lingering.put(Protos.value(tuple.getFields(1)), Doubt.PENDING));
+            earlier.forEach(tuple -> lingering.put(written.apply(Protos.value(tuple.getFields(1))), Doubt.PENDING));
             unknown = earlier.isEmpty() ? Doubt.PENDING : unknown;
         }
         boolean isOverridden = device.condition() == Fitness.OVERRIDE;
@@ -112,7 +126,12 @@ public record OutputOutlook(
                 lingering,
                 device.hasTakenItsSnapshot() ? unknown : Doubt.NOT_JOINED,
                 List.of(),
-                List.of());
+                List.of(),
+                written,
+                kept.stream()
+                        .filter(hold -> ActuatorHolds.endsUs(hold, nowUs) <= nowUs)
+                        .map(Holding::getOp)
+                        .toList());
     }
 
     /** What the register of wired equipment last showed. */

@@ -3,8 +3,10 @@ package org.rouse.shard.interlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Tuple;
@@ -37,7 +39,7 @@ final class PlayedOutput {
     }
 
     Value commanded() {
-        return PriorityLayers.value(layers.reachable().get(0));
+        return outlook.valueOf(layers.reachable().get(0));
     }
 
     /** As far as is known, and leaving aside all that may yet happen. */
@@ -53,16 +55,49 @@ final class PlayedOutput {
         return firstUnsafe(layers.reachable()) != null;
     }
 
-    /** Gives the unsafe values that the output could not take without the op. */
-    List<Value> play(Op op) {
-        List<Op> before = layers.reachable();
-        boolean uncovers = layers.play(op);
+    /** Gives the commands with unsafe values that the op makes, or brings to the output sooner. */
+    List<Op> play(Op op) {
+        List<Op> before = layers.all();
+        List<Op> reachable = layers.reachable();
+        layers.play(op);
         owed.removeIf(waiting -> PriorityLayers.ends(op, waiting));
-        return withOthers().stream()
-                .filter(command -> command.equals(op) || (uncovers && !before.contains(command)))
-                .map(PriorityLayers::value)
-                .filter(this::isUnsafe)
+        List<Op> ended = before.stream()
+                .filter(hold -> hold.getVerb() == Verb.HOLD && PriorityLayers.ends(op, hold))
                 .toList();
+        boolean uncovers = ended.stream().anyMatch(hold -> hold.getLastsMs() == 0);
+        Predicate<Op> comesSooner = command -> op.getVerb() == Verb.RELEASE
+                && ended.stream()
+                        .anyMatch(hold -> reachable.contains(hold)
+                                && reachable.indexOf(hold) < reachable.indexOf(command)
+                                && !outlook.runOut().contains(hold)
+                                && !valueOf(hold).equals(valueOf(command)));
+        return withOthers().reachable().stream()
+                .filter(command ->
+                        command.equals(op) || (uncovers && !reachable.contains(command)) || comesSooner.test(command))
+                .filter(command -> isUnsafe(valueOf(command)))
+                .toList();
+    }
+
+    /** Whether the op, which has been played, leaves an unsafe value beneath a hold that has no time. */
+    boolean hidesUnsafe(Op op) {
+        return op.getVerb() != Verb.RELEASE
+                && isUnsafe(valueOf(op))
+                && !withOthers().reachable().contains(op);
+    }
+
+    /**
+     * The values that the output could have by an earlier array, at the times when this command will drive it. By then the holds that
+     * were and are above the command have ended.
+     */
+    List<Value> displacedBy(Op command, PriorityLayers earlier) {
+        List<Op> all = withOthers().all();
+        List<Op> above = new ArrayList<>(all.subList(all.indexOf(command) + 1, all.size()));
+        above.retainAll(layers.all());
+        return earlier.reachableWithout(above).stream().map(this::valueOf).toList();
+    }
+
+    Value valueOf(Op command) {
+        return outlook.valueOf(command);
     }
 
     void caughtUp() {
@@ -90,7 +125,7 @@ final class PlayedOutput {
                         other.getValue().passes);
             }
         }
-        value = firstUnsafe(withOthers());
+        value = firstUnsafe(withOthers().reachable());
         return value == null
                 ? null
                 : because("may be taken to " + tuple(value) + " by a transaction that is under way", true);
@@ -104,13 +139,14 @@ final class PlayedOutput {
         return new Risk(this, device + " " + words, passes);
     }
 
-    private List<Op> withOthers() {
-        return layers.perhapsAfter(owed).perhapsAfter(outlook.undecided()).reachable();
+    /** A copy of the array with all that others may yet do to it. */
+    PriorityLayers withOthers() {
+        return layers.perhapsAfter(owed).perhapsAfter(outlook.undecided());
     }
 
     private @Nullable Value firstUnsafe(List<Op> commands) {
         return commands.stream()
-                .map(PriorityLayers::value)
+                .map(this::valueOf)
                 .filter(this::isUnsafe)
                 .findFirst()
                 .orElse(null);

@@ -73,7 +73,8 @@ final class HoldGuard {
                     // nothing.
                     if (effect instanceof Effect.Later later
                             && later.write() instanceof Effect.Put put
-                            && holds.isUnderOwnHold(Ops.op(effect, 0, branch.urgency))) {
+                            && holds.isUnderOwnHold(Ops.op(effect, 0, branch.urgency))
+                            && obstacleTo(Ops.op(effect, 0, branch.urgency), branch, holds) == null) {
                         marked.put(effect, new Effect.Later(later.stage(), put.underHolds(true)));
                     }
                 }
@@ -228,15 +229,15 @@ final class HoldGuard {
         return releases;
     }
 
-    /** {@code stage} has been played. A {@code safety} put of a later stage will end the lower holds when its turn comes. */
+    /** {@code stage} has been played. */
     private static @Nullable Progress masked(Branch branch, OutputHolds holds, List<Op> stage) {
         for (int index = 0; branch.request.getTied() && index < stage.size(); index++) {
             Op op = stage.get(index);
             boolean mustMove = !op.getUnderHolds()
-                    && (op.getVerb() == Verb.HOLD || (op.getVerb() == Verb.PUT && !holds.isUnderOwnHold(op)))
+                    && (op.getVerb() == Verb.HOLD || op.getVerb() == Verb.PUT)
                     && stage.subList(index + 1, stage.size()).stream().noneMatch(later -> Ops.replaces(later, op));
-            Op mask = mustMove ? holds.maskOf(op) : null;
-            if (mask != null && (branch.urgency != Urgency.SAFETY || mask.getPriority() == Urgency.SAFETY)) {
+            Op mask = mustMove ? obstacleTo(op, branch, holds) : null;
+            if (mask != null) {
                 return branch
                         .stop(
                                 Progress.Status.UNREADY,
@@ -249,6 +250,12 @@ final class HoldGuard {
             }
         }
         return null;
+    }
+
+    /** The hold that masks the command, or null. A {@code safety} put will have ended the lower ones when its turn comes. */
+    private static @Nullable Op obstacleTo(Op command, Branch branch, OutputHolds holds) {
+        Op mask = holds.maskOf(command);
+        return mask != null && (branch.urgency != Urgency.SAFETY || mask.getPriority() == Urgency.SAFETY) ? mask : null;
     }
 
     /** The devices that the branch writes to and that have a hold or may get one, each with the step's effects on it. */

@@ -1,7 +1,6 @@
 package org.rouse.shard.participant;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,13 +9,10 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
-import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.PriorityLayers;
 
-/** The holds on one device's outputs as a transaction will find them and leave them, played forward op by op. */
+/** The {@link PriorityLayers} of one device's outputs as a transaction will find them and leave them, and whose each hold is. */
 final class OutputHolds {
-    /** The sort is stable, so within a priority the newest stays last. */
-    private static final Comparator<Hold> LOWEST_FIRST = Comparator.comparingInt(Hold::level);
-
     /** Where a hold comes from. */
     enum Source {
         /** Another transaction has made it, or will have before this one commits. */
@@ -26,84 +22,69 @@ final class OutputHolds {
         OWN
     }
 
-    private record Hold(Op op, Source source) {
-        int level() {
-            return DeviceLines.level(op.getPriority());
-        }
-
-        /** Whether the output is sure not to fall through to what lies below it. */
-        boolean covers() {
-            return source == Source.OWN || (source == Source.EARLIER && op.getLastsMs() == 0);
-        }
-    }
-
-    private final Map<ValueData, List<Hold>> outputs = new LinkedHashMap<>();
+    private final Map<ValueData, PriorityLayers> outputs = new LinkedHashMap<>();
+    private final IdentityHashMap<Op, Source> sources = new IdentityHashMap<>();
 
     /** Takes any op on the device, and says whether that has ended a hold. */
     boolean play(Op op, Source source) {
         if (op.getVerb() != Verb.HOLD && op.getVerb() != Verb.RELEASE) {
             return false;
         }
-        List<Hold> holds = outputs.computeIfAbsent(point(op), any -> new ArrayList<>());
-        boolean ended = source != Source.OWED && holds.removeIf(hold -> Ops.replaces(op, hold.op));
-        if (op.getVerb() == Verb.HOLD) {
-            holds.add(new Hold(op, source));
+        sources.put(op, source);
+        if (source == Source.OWED) {
+            outputs.put(point(op), on(op).perhapsAfter(List.of(op)));
+            return false;
         }
-        return ended;
+        return on(op).play(op);
     }
 
     /** Whether the transaction itself holds the put's output, so that the put only says what that falls back to. */
     boolean isUnderOwnHold(Op put) {
-        return on(put).stream().anyMatch(hold -> hold.source == Source.OWN);
+        return on(put).all().stream().anyMatch(this::isOwn);
     }
 
     /** The holds that a {@code safety} put ends. The lowest comes first, so that the output moves once. */
     List<Op> belowSafety(Op put) {
-        return on(put).stream()
-                .map(Hold::op)
+        return on(put).all().stream()
                 .filter(hold -> hold.getPriority() != Urgency.SAFETY)
                 .toList();
     }
 
     /**
-     * Another's hold that may keep the output of a put or a hold, which has been played, at another value. A hold of the same value
-     * hides those below it only if it has no time.
+     * Another's hold that may keep the output of a put or a hold, which has been played, at another value: now, or as timed holds end.
+     * A put under an untimed hold of its own transaction is not meant to show until some later commit.
      */
     @Nullable
     Op maskOf(Op command) {
-        List<Hold> stack = on(command);
-        if (command.getVerb() == Verb.HOLD && stack.stream().noneMatch(hold -> hold.op.equals(command))) {
+        List<Op> holds = on(command).all();
+        if (command.getVerb() == Verb.HOLD
+                ? !holds.contains(command)
+                : holds.stream().anyMatch(hold -> isOwn(hold) && hold.getLastsMs() == 0)) {
             return null;
         }
-        for (int index = stack.size() - 1; index >= 0; index--) {
-            Hold hold = stack.get(index);
-            if (hold.source != Source.OWN && !value(hold.op).equals(value(command))) {
-                return hold.op;
-            }
-            if (hold.covers()) {
-                return null;
-            }
-        }
-        return null;
+        return on(command).reachable().stream()
+                .takeWhile(hold -> !hold.equals(command))
+                .filter(hold -> !isOwn(hold) && !value(hold).equals(value(command)))
+                .findFirst()
+                .orElse(null);
     }
 
-    /** Another's hold that keeps the op's output now, unless that stands at the op's value. */
+    /** Another's hold that keeps the op's output now, or a put's once the transaction's own holds have ended; unless it has the op's value. */
     @Nullable
     Op keeperOf(Op op) {
-        List<Hold> stack = on(op);
-        stack.removeIf(hold -> hold.source == Source.OWED);
-        Hold top = stack.isEmpty() ? null : stack.get(stack.size() - 1);
-        return top == null
-                        || top.source == Source.OWN
-                        || (op.getVerb() != Verb.RELEASE && value(top.op).equals(value(op)))
-                ? null
-                : top.op;
+        List<Op> passing = on(op).all().stream()
+                .filter(hold -> sources.get(hold) == Source.OWED
+                        || (op.getVerb() == Verb.PUT && isOwn(hold) && hold.getLastsMs() > 0))
+                .toList();
+        return on(op).reachableWithout(passing).stream()
+                .findFirst()
+                .filter(top -> !isOwn(top)
+                        && (op.getVerb() == Verb.RELEASE || !value(top).equals(value(op))))
+                .orElse(null);
     }
 
     List<List<Op>> byOutput() {
-        return outputs.values().stream()
-                .map(holds -> holds.stream().map(Hold::op).toList())
-                .toList();
+        return outputs.values().stream().map(PriorityLayers::all).toList();
     }
 
     static ValueData point(Op op) {
@@ -114,9 +95,11 @@ final class OutputHolds {
         return op.getEntry().getTuple().getFields(1);
     }
 
-    private List<Hold> on(Op op) {
-        List<Hold> stack = new ArrayList<>(outputs.getOrDefault(point(op), List.of()));
-        stack.sort(LOWEST_FIRST);
-        return stack;
+    private boolean isOwn(Op hold) {
+        return sources.get(hold) == Source.OWN;
+    }
+
+    private PriorityLayers on(Op op) {
+        return outputs.computeIfAbsent(point(op), any -> new PriorityLayers());
     }
 }

@@ -34,7 +34,8 @@ public final class PriorityLayers {
         }
     }
 
-    private PriorityLayers() {}
+    /** An array with no base value, for those who ask only about holds. */
+    public PriorityLayers() {}
 
     /** The holds may be on any of the device's points. */
     public static PriorityLayers of(Tuple base, List<Holding> holds) {
@@ -56,13 +57,11 @@ public final class PriorityLayers {
         return Protos.value(command.getEntry().getTuple().getFields(1));
     }
 
-    /** Takes an op that is sure to be applied, and says whether it has ended a hold that could not end by itself. */
+    /** Takes an op that is sure to be applied, and says whether it has ended or replaced anything. */
     public boolean play(Op op) {
-        boolean uncovers = layers.stream()
-                .anyMatch(layer -> layer.op.getVerb() == Verb.HOLD && layer.covers() && ends(op, layer.op));
-        layers.removeIf(layer -> ends(op, layer.op));
+        boolean ended = layers.removeIf(layer -> ends(op, layer.op));
         add(op, true);
-        return uncovers;
+        return ended;
     }
 
     /** A copy in which each of these ops may or may not have been applied. */
@@ -78,13 +77,26 @@ public final class PriorityLayers {
         return array;
     }
 
+    /** Every command, the lowest first. */
+    public List<Op> all() {
+        return layers.stream().map(Layer::op).toList();
+    }
+
     /** The highest first. */
     public List<Op> reachable() {
+        return reachableWithout(List.of());
+    }
+
+    /** The same once these commands have gone. */
+    public List<Op> reachableWithout(List<Op> gone) {
         List<Op> commands = new ArrayList<>(2);
         for (int index = layers.size() - 1; index >= 0; index--) {
-            commands.add(layers.get(index).op);
-            if (layers.get(index).covers()) {
-                break;
+            Layer layer = layers.get(index);
+            if (!gone.contains(layer.op)) {
+                commands.add(layer.op);
+                if (layer.covers()) {
+                    break;
+                }
             }
         }
         return commands;

@@ -100,7 +100,9 @@ class InterlockJudgeTest {
                 model.others().stream()
                         .filter(command -> command.output() == index)
                         .map(this::op)
-                        .toList());
+                        .toList(),
+                command -> command,
+                List.of());
     }
 
     private Op op(Command command) {
