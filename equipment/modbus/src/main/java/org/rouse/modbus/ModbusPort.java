@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec.Function;
 import org.rouse.messages.proto.RegisterSpec.Table;
@@ -123,8 +124,9 @@ final class ModbusPort implements Port {
         Register register = registers.get(point);
         List<Integer> words = register.encode(value);
         Function function = functionFor(point);
-        write(point, function, words, 0, untilUs, answer -> {
+        write(point, function, words, 0, untilUs, (answer, taken) -> {
             if (register.spec().getFunction() == Function.EITHER
+                    && taken == 0
                     && answer.equals(new Declined(Declined.ILLEGAL_FUNCTION))) {
                 write(
                         point,
@@ -132,9 +134,9 @@ final class ModbusPort implements Port {
                         words,
                         0,
                         untilUs,
-                        second -> then.accept(ended(point, other(function), second)));
+                        (second, takenThen) -> then.accept(ended(point, other(function), second, takenThen)));
             } else {
-                then.accept(ended(point, function, answer));
+                then.accept(ended(point, function, answer, taken));
             }
         });
     }
@@ -168,28 +170,28 @@ final class ModbusPort implements Port {
         return proven.getOrDefault(point, untried.getOrDefault(point, likely));
     }
 
-    /** Function 6 takes a wide value a word at a time, from the one with this index on. */
+    /** Function 6 takes a wide value a word at a time, from the one with this index on. The last answer comes with how many words were taken before it. */
     private void write(
-            int point, Function function, List<Integer> words, int index, long untilUs, Consumer<Answer> then) {
+            int point, Function function, List<Integer> words, int index, long untilUs, ObjIntConsumer<Answer> then) {
         Register register = registers.get(point);
         Table table = register.spec().getTable();
         if (function == Function.MULTIPLE) {
-            ask(ModbusRequest.writeMultiple(table, register.address(), words), untilUs, then);
+            ask(
+                    ModbusRequest.writeMultiple(table, register.address(), words),
+                    untilUs,
+                    answer -> then.accept(answer, 0));
             return;
         }
         ask(ModbusRequest.writeSingle(table, register.address() + index, words.get(index)), untilUs, answer -> {
             if (isAccepted(answer) && index + 1 < words.size()) {
                 write(point, function, words, index + 1, loop.nowUs() + timeoutUs(), then);
             } else {
-                then.accept(
-                        index == 0 || isAccepted(answer)
-                                ? answer
-                                : new ModbusRequest.Lost("only part of the value was written"));
+                then.accept(answer, index);
             }
         });
     }
 
-    private Reply ended(int point, Function function, Answer answer) {
+    private Reply ended(int point, Function function, Answer answer, int wordsTaken) {
         Register register = registers.get(point);
         if (isAccepted(answer)) {
             proven.put(point, function);
@@ -197,6 +199,11 @@ final class ModbusPort implements Port {
                 usual.put(register.spec().getTable(), function);
             }
             return new Accepted(answer instanceof Declined);
+        }
+        if (wordsTaken > 0) {
+            return answer instanceof Declined declined && !declined.isFromBridge()
+                    ? new HalfWritten("it took only part of the value, and then gave " + declined.why())
+                    : new Unanswered("only part of the value was written");
         }
         // A wide value is split only for a unit that says it must be, since half of one is a value that nobody
         // commanded.
@@ -212,10 +219,7 @@ final class ModbusPort implements Port {
 
     private void askWhileBusy(ModbusRequest request, long untilUs, int pausesLeft, Consumer<Answer> then) {
         unit.ask(request, urgency, untilUs, answer -> {
-            boolean isBusy = answer instanceof Declined declined
-                    && (declined.code() == Declined.BUSY
-                            || (declined.code() == Declined.STILL_WORKING && request.reads() > 0));
-            if (isBusy && pausesLeft > 0) {
+            if (isBusy(answer) && (request.reads() > 0 || !isAccepted(answer)) && pausesLeft > 0) {
                 loop.after(BUSY_PAUSE_US, () -> askWhileBusy(request, untilUs, pausesLeft - 1, then));
             } else {
                 then.accept(answer);
@@ -238,13 +242,20 @@ final class ModbusPort implements Port {
         return answer instanceof Done || answer.equals(new Declined(Declined.STILL_WORKING));
     }
 
+    private static boolean isBusy(Answer answer) {
+        return answer instanceof Declined declined
+                && (declined.code() == Declined.BUSY || declined.code() == Declined.STILL_WORKING);
+    }
+
     private static Function other(Function function) {
         return function == Function.SINGLE ? Function.MULTIPLE : Function.SINGLE;
     }
 
     private static Reply failure(Answer answer) {
         if (answer instanceof Declined declined) {
-            return declined.isFromBridge() ? new Unanswered(declined.why()) : new Refused(declined.why());
+            return declined.isFromBridge()
+                    ? new Unanswered(declined.why())
+                    : isBusy(declined) ? new Busy(declined.why()) : new Refused(declined.why());
         }
         return answer instanceof ModbusRequest.Lost lost ? new Unanswered(lost.why()) : new NotSent();
     }

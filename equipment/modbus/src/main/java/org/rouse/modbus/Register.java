@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,10 @@ record Register(
             case UINT64, INT64, FLOAT64 -> 4;
             default -> 1;
         };
+    }
+
+    boolean isFloat() {
+        return spec.getFormat() == Format.FLOAT32 || spec.getFormat() == Format.FLOAT64;
     }
 
     /** The register that shows this point's value: its feedback, or itself. Null if it is write-only. */
@@ -112,25 +117,36 @@ record Register(
                         .map(this::decode)
                         .anyMatch(written -> shown.equals(written)
                                 || (written instanceof Value.Decimal number
-                                        && shown.isWithin(slack(number.number()), number)));
+                                        && shown.isWithin(lastPlaces(number).add(tolerance()), number)));
     }
 
-    /**
-     * How far a reading may lie from what was written. With no tolerance that is the last place of a float or of a scaled number. A
-     * plain integer may be a mode or a control word, whose neighbour means something else, so it must be exact.
-     */
-    private BigDecimal slack(BigDecimal written) {
-        BigDecimal tolerance = spec.hasTolerance() ? number(spec.getTolerance()) : null;
-        if (spec.getFormat() == Format.FLOAT32 || spec.getFormat() == Format.FLOAT64) {
-            BigDecimal lastPlaces = BigDecimal.valueOf(
-                            (double) FLOAT32_PLACES_LOST * Math.ulp(raw(written).floatValue()))
-                    .multiply(scale());
-            return tolerance == null ? lastPlaces : lastPlaces.add(tolerance);
+    /** Whether the reading has the first words of the value and the last ones of {@code before}, as function 6 leaves them when it breaks off. */
+    boolean isHalfWritten(Value shown, Value before, Value value) {
+        if (width() == 1 || spec.getFunction() == RegisterSpec.Function.MULTIPLE) {
+            return false;
         }
-        if (tolerance != null) {
-            return tolerance;
+        List<Integer> written = encode(value);
+        List<Integer> words = new ArrayList<>(encode(before, 0));
+        for (int index = 0; index < width() - 1; index++) {
+            words.set(index, written.get(index));
+            if (decode(words) instanceof Value.Decimal half && shown.isWithin(lastPlaces(half), half)) {
+                return !shown.equals(decode(written));
+            }
         }
-        return scale().compareTo(BigDecimal.ONE) < 0 ? scale() : BigDecimal.ZERO;
+        return false;
+    }
+
+    /** By how much two readings of a float may differ and be the same number. */
+    private BigDecimal lastPlaces(Value.Decimal number) {
+        return isFloat()
+                ? BigDecimal.valueOf((double) FLOAT32_PLACES_LOST
+                                * Math.ulp(raw(number.number()).floatValue()))
+                        .multiply(scale())
+                : BigDecimal.ZERO;
+    }
+
+    private BigDecimal tolerance() {
+        return spec.hasTolerance() ? number(spec.getTolerance()) : BigDecimal.ZERO;
     }
 
     /** So many steps from the nearest. */

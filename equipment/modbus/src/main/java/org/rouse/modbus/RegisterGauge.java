@@ -2,7 +2,6 @@ package org.rouse.modbus;
 
 import java.math.BigDecimal;
 import org.rouse.messages.Protos;
-import org.rouse.messages.proto.RegisterSpec.Format;
 import org.rouse.proxy.ReadbackCheck;
 import org.rouse.tuples.Value;
 
@@ -26,18 +25,29 @@ record RegisterGauge(Register register) implements ReadbackCheck {
     public boolean mayBeRounded(Value reading, Value command, boolean moved) {
         if (register.spec().hasTolerance()
                 || !(reading instanceof Value.Decimal read)
-                || !(command instanceof Value.Decimal commanded)) {
+                || !(command instanceof Value.Decimal)
+                || !(register.decode(register.encode(command)) instanceof Value.Decimal written)) {
             return false;
         }
-        Format format = register.spec().getFormat();
-        boolean isFloat = format == Format.FLOAT32 || format == Format.FLOAT64;
-        BigDecimal scale = ((Value.Decimal) Protos.value(register.spec().getScale()))
+        return (moved || register.isFloat() || step().compareTo(BigDecimal.ONE) < 0)
+                && ReadbackCheck.isRounding(read.number(), written.number());
+    }
+
+    @Override
+    public boolean isHalfWritten(Value reading, Value before, Value command) {
+        return register.isHalfWritten(reading, before, command);
+    }
+
+    @Override
+    public boolean isNextTo(Value reading, Value command) {
+        return register.decode(register.encode(command)) instanceof Value.Decimal written
+                && reading.isWithin(step(), written)
+                && !register.isFloat();
+    }
+
+    private BigDecimal step() {
+        return ((Value.Decimal) Protos.value(register.spec().getScale()))
                 .number()
                 .abs();
-        BigDecimal lastPlace = isFloat
-                ? BigDecimal.ONE.movePointLeft(Math.max(0, commanded.number().scale()))
-                : scale;
-        return (moved || isFloat || scale.compareTo(BigDecimal.ONE) < 0)
-                && ReadbackCheck.isRounding(read.number(), commanded.number(), lastPlace);
     }
 }

@@ -156,14 +156,18 @@ class ModbusPortTest {
     @CsvSource({
         "UINT16, 0.1, 21.3, 21.5, false, true",
         "UINT16, 0.1, 42.5, 42, true, true",
-        "UINT16, 0.1, 80, 79, true, false",
+        "UINT16, 0.1, 80, 78.4, true, true",
+        "UINT16, 0.1, 80, 78.3, true, false",
+        "UINT16, 0.5, 2.5, 2, false, false",
         "FLOAT32, 1, 21.37, 21.4, false, true",
-        "FLOAT32, 1, 21.37, 21.5, true, false",
+        "FLOAT32, 1, 21.37, 21.5, true, true",
+        "FLOAT32, 1, 21.37, 21.8, true, false",
+        "FLOAT32, 1, 33.333333333, 33.3, true, true",
         "UINT16, 1, 425, 424, true, true",
         "UINT16, 1, 1151, 1150, false, false",
         "UINT16, 1, 2, 1, true, false"
     })
-    void roundingIsInTheLastPlaceAndSmallAndNeverAControlWordThatStayed(
+    void roundingIsWithinTwoPercentAndNeverAControlWordThatStayed(
             RegisterSpec.Format format,
             BigDecimal scale,
             BigDecimal command,

@@ -49,7 +49,7 @@ class RegisterTest {
     FLOAT32 | 1   |     | 21.3 | 21.301             | false
     FLOAT64 | 1   |     | 21.3 | 21.299999237060547 | true
     FLOAT32 | 1   | 0.5 | 21.3 | 21.8               | true
-    UINT16  | 0.1 |     | 42.5 | 42.4               | true
+    UINT16  | 0.1 |     | 42.5 | 42.4               | false
     UINT16  | 0.1 |     | 42.5 | 42.3               | false
     UINT16  | 0.1 | 0   | 42.5 | 42.4               | false
     UINT16  | 1   |     | 1151 | 1150               | false

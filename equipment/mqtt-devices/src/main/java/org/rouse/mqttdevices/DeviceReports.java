@@ -17,8 +17,9 @@ import org.rouse.tuples.Value;
  *   <li>A message is one if its stamp is above that of the message before it.
  *   <li>After a gap the message before is unknown, so the stamp must be the present time. A counter will do only for a device that
  *       takes no commands, since nothing of that is echoed. The stamp counts for the next message either way.
- *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value is left out of
- *       reports until one has another, or shows that the bridge keeps no state by lacking the field.
+ *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value may be an echo
+ *       until a report has another, or shows that the bridge keeps no state by lacking the field. A counter that falls is no echo.
+ *   <li>From a bridge that says that it repeats a cache, a field counts only if it differs from that of the message before.
  * </ol>
  */
 final class DeviceReports {
@@ -33,6 +34,9 @@ final class DeviceReports {
 
     private final Map<Integer, Value> echoed = new HashMap<>();
 
+    /** The fields of the last message, if it was live and could be read. */
+    private Map<Integer, Value> justBefore = Map.of();
+
     /** Null after a gap. */
     private @Nullable ReportStamp previous;
     /** That of the last report, or of the first message if none has followed. */
@@ -41,7 +45,7 @@ final class DeviceReports {
     private long heardUs;
     private long count;
 
-    private record Dated(Value value, long atUs) {}
+    private record Dated(Value value, long atUs, boolean mayBeAnEcho) {}
 
     /** What a message turned out to be. */
     enum Kind {
@@ -50,6 +54,8 @@ final class DeviceReports {
         KEPT_ECHO,
         /** It may be a report, which only the next message's stamp could have shown. */
         FIRST,
+        /** A report in which some field may be from the bridge's cache. */
+        PARTLY_CACHED,
         UNSTAMPED,
         REPEAT
     }
@@ -60,11 +66,15 @@ final class DeviceReports {
         stampSteps = JsonFields.steps(spec.getStamp());
     }
 
-    /** {@code neverEchoes} is the bridge's own word. A bad message changes no reading. */
-    Kind take(TopicInbox.Message message, long atUs, long wallUs, boolean neverEchoes) throws BadPayloadException {
+    /** A bad message changes no reading. */
+    Kind take(TopicInbox.Message message, long atUs, long wallUs, ZigbeeSettings.Stated bridge)
+            throws BadPayloadException {
+        boolean neverEchoes = bridge.neverEchoes();
         ReportStamp before = message.followsGap() ? null : previous;
         // A message that cannot be read may have had a stamp.
         previous = null;
+        Map<Integer, Value> earlier = message.followsGap() ? Map.of() : justBefore;
+        justBefore = Map.of();
         if (message.retained()) {
             return Kind.REPEAT;
         }
@@ -84,19 +94,24 @@ final class DeviceReports {
             heardUs = atUs;
             count++;
             echoed.entrySet().removeIf(echo -> neverEchoes || !echo.getValue().equals(values.get(echo.getKey())));
-            kind = believe(values);
+            kind = bridge.caches() ? believeChanges(earlier, values) : believe(values);
         } else if (stamp == null) {
             kind = Kind.UNSTAMPED;
         } else if (neverEchoes && count > 0 && stamp.equals(newest)) {
             // Two transmissions may fall into one tick of a coarse stamp.
-            values.entrySet().removeIf(each -> each.getValue().equals(published.get(each.getKey())));
-            kind = believe(values);
+            Map<Integer, Value> changed = new HashMap<>(values);
+            changed.entrySet().removeAll(published.entrySet());
+            kind = bridge.caches() ? believeChanges(earlier, changed) : believe(changed);
         } else if (before == null && !stamp.equals(newest)) {
             newest = newest == null ? stamp : newest;
+            kind = Kind.FIRST;
+        } else if (before != null && !stamp.equals(before) && (!stamp.isTime() || stamp.isPresent(wallUs))) {
+            // The device has joined again, or the clock has been put right.
             kind = Kind.FIRST;
         } else {
             kind = noteEchoes(values);
         }
+        justBefore = values;
         if (stamp != null) {
             published.putAll(values);
         }
@@ -114,14 +129,21 @@ final class DeviceReports {
 
     /** Each point has its own age, since a report need not have them all. */
     Optional<Value> reading(int point, long nowUs) {
-        return Optional.ofNullable(reported.get(point))
-                .filter(dated -> isYoung(dated.atUs, nowUs))
-                .map(Dated::value);
+        return last(point, nowUs).filter(dated -> !dated.mayBeAnEcho).map(Dated::value);
+    }
+
+    /** What the last report had in place of a reading. */
+    Optional<Value> possibleEcho(int point, long nowUs) {
+        return last(point, nowUs).filter(Dated::mayBeAnEcho).map(Dated::value);
     }
 
     /** Only a later report will count for the point. */
     void forget(int point) {
         reported.remove(point);
+    }
+
+    private Optional<Dated> last(int point, long nowUs) {
+        return Optional.ofNullable(reported.get(point)).filter(dated -> isYoung(dated.atUs, nowUs));
     }
 
     private boolean isYoung(long atUs, long nowUs) {
@@ -144,12 +166,20 @@ final class DeviceReports {
     }
 
     private Kind believe(Map<Integer, Value> values) {
-        values.forEach((point, value) -> {
-            if (!echoed.containsKey(point)) {
-                reported.put(point, new Dated(value, heardUs));
-            }
-        });
+        values.forEach((point, value) -> reported.put(point, new Dated(value, heardUs, echoed.containsKey(point))));
         return Kind.REPORT;
+    }
+
+    private Kind believeChanges(Map<Integer, Value> earlier, Map<Integer, Value> values) {
+        Map<Integer, Value> changed = new HashMap<>(values);
+        changed.entrySet()
+                .removeIf(each -> each.getValue().equals(earlier.getOrDefault(each.getKey(), each.getValue())));
+        // A change that came during a gap has no known age, but it ends the reading before it.
+        reported.entrySet()
+                .removeIf(each ->
+                        !each.getValue().value.equals(values.getOrDefault(each.getKey(), each.getValue().value)));
+        Kind kind = believe(changed);
+        return changed.equals(values) ? kind : Kind.PARTLY_CACHED;
     }
 
     private Kind noteEchoes(Map<Integer, Value> values) {

@@ -27,6 +27,8 @@ final class MqttPort implements Port {
     private static final Logger LOG = LoggerFactory.getLogger(MqttPort.class);
     private static final long BROKER_TIMEOUT_US = 1_000_000;
     private static final long COMPLAIN_EVERY_US = 60_000_000;
+    private static final String CACHES =
+            "Zigbee2MQTT repeats old values as if they were new; set cache_state: false under advanced there";
 
     private final String name;
     private final MqttSpec spec;
@@ -142,17 +144,23 @@ final class MqttPort implements Port {
                     + (reports.count() == 0 ? " yet" : " within its mqtt_max_age_s")));
         }
         Map<Integer, Value> byPoint = new HashMap<>();
+        Map<Integer, Value> mayBeEchoes = new HashMap<>();
+        ZigbeeSettings.Stated bridge = zigbee.of(spec.getStateTopic());
         for (int point : batch) {
             MappedField field = fields.get(point);
-            if (field.isActuator() && zigbee.echoes(spec.getStateTopic()).orElse(false)) {
+            if (field.isActuator() && bridge.echoes()) {
                 return new Refused(
                         "Zigbee2MQTT publishes its commands as if they were its state; give it the option optimistic: false there");
             }
+            if (field.isActuator() && bridge.caches()) {
+                return new Refused(CACHES);
+            }
+            reports.possibleEcho(point, loop.nowUs()).ifPresent(value -> mayBeEchoes.put(point, value));
             reports.reading(point, loop.nowUs())
                     .or(() -> field.isActuator() ? Optional.empty() : Optional.of(field.noReading()))
                     .ifPresent(value -> byPoint.put(point, value));
         }
-        return new Readings(byPoint);
+        return new Readings(byPoint, Map.of(), mayBeEchoes);
     }
 
     private byte[] payload(MappedField field, Value value) {
@@ -171,16 +179,16 @@ final class MqttPort implements Port {
 
     private void take(TopicInbox.Message message, long atUs) {
         try {
-            switch (reports.take(
-                    message,
-                    atUs,
-                    loop.wallUs(),
-                    !zigbee.echoes(spec.getStateTopic()).orElse(true))) {
+            switch (reports.take(message, atUs, loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
                 case REPORT -> IntStream.range(0, fields.size()).forEach(listener);
+                case PARTLY_CACHED -> {
+                    IntStream.range(0, fields.size()).forEach(listener);
+                    complain("counts only for the fields that have changed", CACHES);
+                }
                 case KEPT_ECHO ->
                     complain(
                             "is the bridge's echo of a command",
-                            "the bridge keeps that value, so no report of it will count; turn its echo off, and restart this gateway");
+                            "the bridge keeps that value, so no report of it will confirm a command; turn its echo off, and restart this gateway");
                 case FIRST ->
                     complain(
                             "does not count",

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.MqttSpec;
@@ -13,8 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether each device of a Zigbee2MQTT is {@code optimistic}, as that publishes on {@code BASE/bridge/info}. It then puts each command among
- * the device's state, where a gateway that missed the echo could not tell it from a report.
+ * The settings, as a Zigbee2MQTT publishes them on {@code BASE/bridge/info}, that put into a device's messages what the device has not sent.
  */
 final class ZigbeeSettings {
     private static final Logger LOG = LoggerFactory.getLogger(ZigbeeSettings.class);
@@ -23,7 +21,17 @@ final class ZigbeeSettings {
     private final BrokerLink link;
     private final Loop loop;
     /** By the base topic with its slash, and then by the device's name there. */
-    private final Map<String, Map<String, Boolean>> optimistic = new HashMap<>();
+    private final Map<String, Map<String, Stated>> stated = new HashMap<>();
+
+    /**
+     * What a bridge has said of one device.
+     *
+     * @param echoes it puts each command among the device's state
+     * @param caches it repeats the last value of every field whenever the device transmits anything
+     */
+    record Stated(boolean echoes, boolean neverEchoes, boolean caches) {
+        static final Stated NOTHING = new Stated(false, false, false);
+    }
 
     ZigbeeSettings(BrokerLink link, Loop loop) {
         this.link = link;
@@ -34,32 +42,33 @@ final class ZigbeeSettings {
     void watch(MqttSpec spec) {
         if (spec.getStamp().equals("last_seen") || spec.getCommandTopic().equals(spec.getStateTopic() + "/set")) {
             for (String base : bases(spec.getStateTopic())) {
-                if (optimistic.putIfAbsent(base, Map.of()) == null) {
+                if (stated.putIfAbsent(base, Map.of()) == null) {
                     link.subscribe(base + INFO, new TopicInbox(loop, message -> take(base, message)));
                 }
             }
         }
     }
 
-    /** Empty if no Zigbee2MQTT has spoken of the device. */
-    Optional<Boolean> echoes(String stateTopic) {
+    Stated of(String stateTopic) {
         return bases(stateTopic).stream()
-                .flatMap(base -> Stream.ofNullable(
-                        optimistic.getOrDefault(base, Map.of()).get(stateTopic.substring(base.length()))))
-                .findFirst();
+                .flatMap(base ->
+                        Stream.ofNullable(stated.getOrDefault(base, Map.of()).get(stateTopic.substring(base.length()))))
+                .findFirst()
+                .orElse(Stated.NOTHING);
     }
 
     private void take(String base, TopicInbox.Message message) {
         try {
             JsonNode config = JsonFields.parse(message.payload()).path("config");
             boolean usual = config.path("device_options").path("optimistic").asBoolean(true);
-            Map<String, Boolean> byName = new HashMap<>();
-            config.path("devices")
-                    .forEach(device -> byName.put(
-                            device.path("friendly_name").asText(),
-                            device.path("optimistic").asBoolean(usual)));
+            boolean caches = config.path("advanced").path("cache_state").asBoolean();
+            Map<String, Stated> byName = new HashMap<>();
+            for (JsonNode device : config.path("devices")) {
+                boolean echoes = device.path("optimistic").asBoolean(usual);
+                byName.put(device.path("friendly_name").asText(), new Stated(echoes, !echoes, caches));
+            }
             if (!byName.isEmpty()) {
-                optimistic.put(base, byName);
+                stated.put(base, byName);
             }
         } catch (BadPayloadException bad) {
             LOG.debug("a message on {}{} is ignored, because {}", base, INFO, bad.getMessage());

@@ -144,6 +144,30 @@ class MqttPortTest {
     }
 
     @Test
+    void aFieldThatABridgeMayHaveRepeatedFromItsCacheIsAsOldAsItsLastChange() {
+        Port fridge = behindACache(PointSpec.Role.SENSOR);
+        publishOn("z/fridge", "{'n':1,'t':3}", "{'n':2,'t':3}");
+        assertThat(read(fridge)).contains("1=\"NaN\"");
+        publishOn("z/fridge", "{'n':3,'t':4}");
+        clock.advance(50_000_000);
+        publishOn("z/fridge", "{'n':4,'t':4}");
+        assertThat(read(fridge)).contains("1=4");
+
+        clock.advance(11_000_000);
+        publishOn("z/fridge", "{'n':5,'t':4}");
+
+        assertThat(read(fridge)).contains("1=\"NaN\"");
+    }
+
+    @Test
+    void anActuatorBehindACacheIsRefusedWithTheSettingToChange() {
+        Port valve = behindACache(PointSpec.Role.ACTUATOR);
+        publishOn("z/fridge", "{'n':1}", "{'n':2}");
+
+        assertThat(read(valve)).contains("Refused", "cache_state: false");
+    }
+
+    @Test
     void aCommandHasItsExtrasAndItsValueAtTheirPaths() {
         port.write(0, Value.of(new BigDecimal("0.00000005")), Port.Urgency.TRANSACTION, Long.MAX_VALUE, reply -> {});
 
@@ -173,17 +197,36 @@ class MqttPortTest {
         assertThat(receivers).isEmpty();
     }
 
+    private Port behindACache(PointSpec.Role firstPoint) {
+        DeviceSpec.Builder device = device("z/fridge").toBuilder();
+        device.getPointsBuilder(0).setRole(firstPoint);
+        device.getMqttBuilder().setCommandTopic("z/fridge/set");
+        Port connected = adapter.connect(device.build());
+        publishOn(
+                "z/bridge/info",
+                "{'config':{'advanced':{'cache_state':true},'devices':{'0x1':{'friendly_name':'fridge','optimistic':false}}}}");
+        return connected;
+    }
+
     private void publish(String... payloads) {
+        publishOn("one", payloads);
+    }
+
+    private void publishOn(String topic, String... payloads) {
         for (String payload : payloads) {
-            requireNonNull(receivers.get("one"))
+            requireNonNull(receivers.get(topic))
                     .received(payload.replace('\'', '"').getBytes(UTF_8), false, connections);
             clock.advance(TopicInbox.TURN_US);
         }
     }
 
     private String read() {
+        return read(port);
+    }
+
+    private String read(Port from) {
         List<Port.Reply> replies = new ArrayList<>();
-        port.read(List.of(0, 1, 2), Port.Urgency.POLL, replies::add);
+        from.read(List.of(0, 1, 2), Port.Urgency.POLL, replies::add);
         clock.advance(1);
         return (replies.get(0) instanceof Port.Readings readings ? new TreeMap<>(readings.byPoint()) : replies.get(0))
                 .toString();

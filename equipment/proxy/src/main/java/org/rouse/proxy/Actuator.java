@@ -13,12 +13,13 @@ import org.rouse.tuples.Value;
  *
  * <pre>
  * standing --another value is wanted--> owed --the write is accepted--> taken --a reading shows it--> standing
- * owed --a reading shows it, after a try--> standing;   taken --the equipment falls silent--> owed
+ * owed --a reading moves to it, or is its very value after a try--> standing
+ * taken --unwatched for a while, and then it shows something else--> changed
  * taken --it shows something else for too long--> changed, as not kept --another value is wanted--> owed
  * any --a reading that it may not show--> changed --it shows Rouse's value again, or is taken back--> owed or standing
  * </pre>
  *
- * It may show the value that last {@code stood}, and those that are {@code inDoubt}. Any other reading is somebody else's doing.
+ * It may show the value that last {@code stood}, those that are {@code inDoubt}, and a half of one of those. Any other reading is somebody else's doing.
  *
  * @param wanted null until the device has joined, or if nothing commands the point
  * @param stood null if nothing is known of the register, which may then show anything
@@ -58,12 +59,39 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     record Standing() implements State {}
 
     /** Until {@code settlesUs} an earlier write is still on its way, and the point may show anything. */
-    record Owed(int failures, long retryUs, @Nullable String refusal, long settlesUs) implements State {
-        static final Owed FRESH = new Owed(0, LONG_AGO, null, LONG_AGO);
+    record Owed(Past past, long retryUs, long settlesUs) implements State {
+        static final Owed FRESH = new Owed(new Untried(), LONG_AGO);
+
+        Owed(Past past, long settlesUs) {
+            this(past, LONG_AGO, settlesUs);
+        }
     }
 
-    /** Unless it {@code isLastTry}, a write that leaves the point vacant is made again, since a restart may have wiped it. */
-    record Taken(long untilUs, boolean isLastTry) implements State {}
+    /** What has become of an owed command so far. */
+    sealed interface Past {}
+
+    record Untried() implements Past {}
+
+    record Refused(String why) implements Past {}
+
+    /** Each of so many writes in a row may have landed, in whole or in part. */
+    record Unanswered(int times) implements Past {}
+
+    /** It was accepted, by a broker or before a silence, and may yet have to be repeated. */
+    record Accepted() implements Past {}
+
+    /** It was accepted, and its slot was then found empty. */
+    record Wiped() implements Past {}
+
+    /** It needs no write if the register still has the reading that it {@code standsAs}. */
+    record TakenBack(Value standsAs) implements Past {}
+
+    /**
+     * Unless it {@code isLastTry}, a write that leaves the point vacant is made again, since a restart may have wiped it.
+     *
+     * @param wasUnwatched whether somebody has had time to undo the write unseen
+     */
+    record Taken(long untilUs, boolean isLastTry, boolean wasUnwatched) implements State {}
 
     /** An override, which was found by the {@code request} of that number. */
     record Changed(Cause cause, Value reading, long request) implements State {}
@@ -72,13 +100,11 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     enum Cause {
         /** The equipment took a write, and shows something else. */
         NOT_KEPT,
-        /** It came about while the equipment was silent. A restart looks so. */
-        IN_SILENCE,
+        /** A restart that no signal shows looks so too. */
         OTHER_WRITER
     }
 
-    /** A reading, with the {@code cause} that it has if no write explains it. */
-    record Seen(Value value, long atUs, long request, Cause cause) {}
+    record Seen(Value value, long atUs, long request) {}
 
     /** A commit or the end of a hold has changed the top of the priority array. */
     Actuator want(@Nullable Command next) {
@@ -88,9 +114,9 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         boolean isBack = stood != null && next != null && stood.command.tuple == next.tuple && standsAt(next.value);
         return new Actuator(
                 next,
-                stood,
+                lastLeft(),
                 inDoubt,
-                next == null || isBack ? new Standing() : new Owed(0, LONG_AGO, null, settlesUs()));
+                next == null || isBack ? new Standing() : new Owed(new Untried(), settlesUs()));
     }
 
     /** After a start or a join, when a value that stands is not written again. */
@@ -114,13 +140,14 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         if (wanted == null) {
             return UNKNOWN;
         }
-        // Counting a failure spares the write to a register that still has the value.
-        int failures = point.reading() == Reading.DIRECT ? 1 : 0;
+        Value standsAs = stood != null && hasShown(wanted.tuple) && stood.command.value.equals(wanted.value)
+                ? stood.shown
+                : wanted.value;
         return new Actuator(
                 new Command(wanted.tuple, wanted.value, false),
                 null,
                 List.of(),
-                new Owed(failures, LONG_AGO, null, LONG_AGO));
+                point.reading() == Reading.DIRECT ? new Owed(new TakenBack(standsAs), LONG_AGO) : Owed.FRESH);
     }
 
     Actuator doubting(Value value) {
@@ -154,54 +181,65 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             if (point.reading() == Reading.REPORTED) {
                 return in(
                         isCurrent
-                                ? new Owed(1, nowUs + UNREPORTED_US, null, Long.MAX_VALUE)
-                                : new Owed(0, LONG_AGO, null, Long.MAX_VALUE));
+                                ? new Owed(new Accepted(), nowUs + UNREPORTED_US, Long.MAX_VALUE)
+                                : new Owed(new Untried(), Long.MAX_VALUE));
             }
             boolean isSlow = accepted.stillWorking() || point.reading() == Reading.FEEDBACK;
             long untilUs = nowUs + (isSlow ? SLOW_READ_BACK_US : READ_BACK_US);
             return in(
                     isCurrent
-                            ? new Taken(untilUs, owed.failures >= PROMPT_TRIES)
-                            : new Owed(0, LONG_AGO, null, untilUs));
+                            ? new Taken(untilUs, owed.past instanceof Wiped, false)
+                            : new Owed(new Untried(), untilUs));
         }
-        long settlesUs = reply instanceof Port.Unanswered && point.reading() == Reading.FEEDBACK
+        long settlesUs = !(reply instanceof Port.Refused) && point.reading() == Reading.FEEDBACK
                 ? nowUs + SLOW_READ_BACK_US
                 : owed.settlesUs;
         if (!isCurrent) {
-            return in(new Owed(0, LONG_AGO, null, settlesUs));
+            return in(new Owed(new Untried(), settlesUs));
         }
-        int failures = owed.failures + 1;
-        return in(
-                reply instanceof Port.Refused refused
-                        ? new Owed(failures, nowUs + AFTER_A_REFUSAL_US, refused.why(), settlesUs)
-                        : new Owed(
-                                failures,
-                                nowUs + (failures < PROMPT_TRIES ? 0 : AFTER_IGNORED_TRIES_US),
-                                null,
-                                settlesUs));
+        if (reply instanceof Port.Refusal refusal) {
+            return in(new Owed(new Refused(refusal.why()), nowUs + AFTER_A_REFUSAL_US, settlesUs));
+        }
+        int times = owed.past instanceof Unanswered earlier ? earlier.times + 1 : 1;
+        return in(new Owed(
+                new Unanswered(times), nowUs + (times < PROMPT_TRIES ? 0 : AFTER_IGNORED_TRIES_US), settlesUs));
     }
 
-    /** Equipment that falls silent may have lost a write that it had accepted. */
-    Actuator silenced() {
-        return state instanceof Taken taken ? in(new Owed(1, LONG_AGO, null, taken.untilUs)) : this;
+    /**
+     * Nobody has seen the point for a while, in which a restart or a person may have undone an accepted write. That is made again only
+     * where each writer has a slot of its own.
+     */
+    Actuator unwatched(Point point) {
+        if (!(state instanceof Taken taken)) {
+            return this;
+        }
+        return in(
+                point.readbackCheck().vacancy().isPresent()
+                        ? new Owed(new Accepted(), taken.untilUs)
+                        : new Taken(taken.untilUs, taken.isLastTry, true));
+    }
+
+    /** What the register must show unless somebody has changed it. After an unwatched write, a return to the value before is such a change. */
+    @Nullable
+    Stood lastLeft() {
+        return wanted != null && state instanceof Taken taken && taken.wasUnwatched
+                ? new Stood(Command.of(wanted.value), wanted.value)
+                : stood;
     }
 
     Actuator saw(Point point, Seen seen) {
         Value value = seen.value;
+        if (isTorn(point, value)) {
+            return new Actuator(wanted, new Stood(Command.of(value), value), inDoubt, owedAgain());
+        }
         boolean moved = stood != null && !showsWhatStood(point, value);
-        if (wanted != null && showsCommand(point, wanted, seen, moved)) {
-            boolean isUntried = state instanceof Owed owed && owed.failures == 0 && !moved;
-            return isUntried ? this : new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing());
+        if (wanted != null && (isAsTakenBack(value) || showsCommand(point, wanted, seen, moved))) {
+            return moved || needsNoMove(wanted, value)
+                    ? new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing())
+                    : this;
         }
         if (state instanceof Taken taken) {
-            if (seen.atUs >= taken.untilUs && point.isVacant(value) && !taken.isLastTry) {
-                return new Actuator(
-                        wanted,
-                        new Stood(Command.of(value), value),
-                        inDoubt,
-                        new Owed(PROMPT_TRIES, LONG_AGO, null, LONG_AGO));
-            }
-            return seen.atUs < taken.untilUs ? this : notKept(seen);
+            return seen.atUs < taken.untilUs ? this : neverShown(point, taken, seen);
         }
         if (stood == null) {
             // What may be written over is what the register shows now, and not what somebody sets later.
@@ -223,7 +261,7 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
                 wanted,
                 landed.map(written -> new Stood(Command.of(written), value)).orElse(stood),
                 landed.map(this::cleared).orElse(this).inDoubt,
-                wanted == null ? new Standing() : state instanceof Owed ? state : Owed.FRESH);
+                owedAgain());
     }
 
     /** Whether the gateway's own writes account for the reading. */
@@ -232,7 +270,13 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
                 || seen.atUs < settlesUs()
                 || state instanceof Taken
                 || showsWhatStood(point, seen.value)
+                || isTorn(point, seen.value)
                 || landed(point, seen.value).isPresent();
+    }
+
+    /** Whether Rouse commands the point, and never to this. Such a value shows another writer even if it is only an echo. */
+    boolean isAnothers(Point point, Seen seen) {
+        return wanted != null && !point.readbackCheck().shows(seen.value, wanted.value) && !explains(point, seen);
     }
 
     boolean isNotKept() {
@@ -248,6 +292,43 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         return hasTaken(tuple) && !isNotKept();
     }
 
+    /** A reading that was near enough to the command before its write says nothing of a write that was refused or lost. */
+    private boolean needsNoMove(Command command, Value reading) {
+        if (!(state instanceof Owed owed) || owed.past instanceof Accepted || isAsTakenBack(reading)) {
+            return true;
+        }
+        boolean wouldChangeNothing =
+                reading.equals(command.value) || (stood != null && stood.command.value.equals(command.value));
+        return wouldChangeNothing && !(owed.past instanceof Untried);
+    }
+
+    private boolean isAsTakenBack(Value reading) {
+        return state instanceof Owed owed && owed.past instanceof TakenBack back && back.standsAs.equals(reading);
+    }
+
+    /** Whether a write that broke off has left this. The end of a hold waits for no disk, so after a restart its value is only wanted. */
+    private boolean isTorn(Point point, Value reading) {
+        if (stood == null || state instanceof Taken || reading.equals(stood.shown)) {
+            return false;
+        }
+        Value before = stood.shown;
+        return Stream.concat(inDoubt.stream(), Stream.ofNullable(wanted).map(Command::value))
+                .filter(written -> inDoubt.contains(written) || !standsAt(written))
+                .anyMatch(written -> point.readbackCheck().isHalfWritten(reading, before, written));
+    }
+
+    private Actuator neverShown(Point point, Taken taken, Seen seen) {
+        if (point.isVacant(seen.value) && !taken.isLastTry) {
+            return new Actuator(
+                    wanted, new Stood(Command.of(seen.value), seen.value), inDoubt, new Owed(new Wiped(), LONG_AGO));
+        }
+        return taken.wasUnwatched ? new Actuator(wanted, lastLeft(), List.of(), state).changed(seen) : notKept(seen);
+    }
+
+    private State owedAgain() {
+        return wanted == null ? new Standing() : state instanceof Owed ? state : Owed.FRESH;
+    }
+
     private boolean showsCommand(Point point, Command command, Seen seen, boolean moved) {
         ReadbackCheck readbackCheck = point.readbackCheck();
         if (readbackCheck.shows(seen.value, command.value)) {
@@ -258,6 +339,9 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         }
         // A reading that has not moved, or feedback that is on its way, may yet become exact.
         boolean isFinal = (moved && point.reading() == Reading.DIRECT)
+                || (point.reading() == Reading.FEEDBACK
+                        && (moved || state instanceof Taken)
+                        && readbackCheck.isNextTo(seen.value, command.value))
                 || (state instanceof Taken taken && seen.atUs >= taken.untilUs);
         return isFinal
                 && !(state instanceof Changed)
@@ -298,7 +382,7 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             boolean isAsFound = was.reading.equals(seen.value) && was.cause != Cause.NOT_KEPT;
             return isAsFound ? this : in(new Changed(Cause.OTHER_WRITER, seen.value, was.request));
         }
-        return in(new Changed(seen.cause, seen.value, seen.request));
+        return in(new Changed(Cause.OTHER_WRITER, seen.value, seen.request));
     }
 
     private Actuator in(State next) {

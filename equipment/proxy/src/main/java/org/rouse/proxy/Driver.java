@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * unread --every batch is answered--> answering --a request is not--> failing --nor is the next--> silent
  * failing --the next is answered--> answering;   silent --every batch is answered--> answering
+ * answering --the equipment stays busy at a reading--> failing
  * </pre>
  */
 final class Driver {
@@ -44,6 +45,8 @@ final class Driver {
     private static final long WRITE_WAITS_US = 1_500_000;
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
+    /** Each stands for half a second of asking. Equipment that is busy for longer counts as refusing, so that somebody is told. */
+    private static final int MOST_BUSY_REPLIES = 10;
 
     private final Equipment equipment;
     private final Loop loop;
@@ -58,6 +61,7 @@ final class Driver {
     private Attention requestedListening = new Attention(Set.of(), false, Long.MAX_VALUE);
     private Reach reach = Reach.UNREAD;
     private int failures;
+    private int busyWrites;
     private @Nullable Batch unanswered;
     private long requestsBegun;
     private long requestsEnded;
@@ -326,9 +330,13 @@ final class Driver {
         long request = begin();
         batch.askedUs = askedUs;
         batch.hasChanged = false;
-        port.read(batch.points, urgency, reply -> {
+        port.read(batch.points, urgency, given -> {
+            batch.busyReplies = given instanceof Port.Busy ? batch.busyReplies + 1 : 0;
+            Port.Reply reply = given instanceof Port.Busy busy && batch.busyReplies >= MOST_BUSY_REPLIES
+                    ? new Port.Refused(busy.why())
+                    : given;
             plan.requestEnded(loop.nowUs() - askedUs, reply instanceof Port.Readings);
-            unanswered = reply instanceof Port.Unanswered ? batch : null;
+            unanswered = reply instanceof Port.Unanswered || reply instanceof Port.Busy ? batch : null;
             if (reply instanceof Port.Refused refused) {
                 plan.refused(batch, request, refused.why());
             } else if (reply instanceof Port.TooMany) {
@@ -341,14 +349,16 @@ final class Driver {
 
     /** Says whether the reading ends a blind time that nobody has been told of. */
     private boolean takeIn(Batch batch, Port.Readings read, long request) {
-        boolean afterSilence = silentUpTo > 0 && batch.readIn <= silentUpTo;
         long beforeUs = plan.read(batch, request, loop.nowUs());
         long unwatchedUs = plan.unwatchedUs(loop.nowUs());
         boolean isLate = unwatchedUs - beforeUs > ReadPlan.LONGEST_UNREAD_US;
         batch.readSinceUs = askedUs;
         readings.putAll(read.byPoint());
         untold.putAll(read.byPoint());
-        boolean isAlone = outputs.saw(read, loop.nowUs(), request, afterSilence);
+        if (isLate) {
+            outputs.unwatched(batch.points);
+        }
+        boolean isAlone = outputs.saw(read, loop.nowUs(), request);
         if (batch.points.isEmpty()
                 || plan.guards().isEmpty()
                 || batch.points.stream().anyMatch(plan::isNeededToWrite)) {
@@ -371,7 +381,11 @@ final class Driver {
         long untilUs = Math.min(
                 askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : requestedListening.nextLapseUs);
         port.spare(point, outputs.foreignRanks(point));
-        port.write(point, command.value(), urgency(), untilUs, reply -> {
+        port.write(point, command.value(), urgency(), untilUs, given -> {
+            busyWrites = given instanceof Port.Busy ? busyWrites + 1 : 0;
+            Port.Reply reply = !(given instanceof Port.Busy busy)
+                    ? given
+                    : busyWrites < MOST_BUSY_REPLIES ? new Port.NotSent() : new Port.Refused(busy.why());
             plan.requestEnded(loop.nowUs() - askedUs, false);
             if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {
                 outputs.change(point, output -> output.cleared(command.value()));
@@ -400,8 +414,11 @@ final class Driver {
                 }
                 reach = Reach.SILENT;
                 silentUpTo = requestsEnded;
-                outputs.silenced();
+                outputs.unwatched(outputs.unsettled().keySet());
             }
+        } else if (reply instanceof Port.Busy) {
+            lookAgain();
+            failures = 1;
         } else if (!(reply instanceof Port.NotSent)) {
             failures = 0;
             if (reach != Reach.ANSWERING

@@ -39,7 +39,7 @@ public final class OutputRecords {
                 .setOverridden(isOverridden)
                 .addAllCovered(covered.stream().map(Protos::data).toList())
                 .addAllMayShow(mayShow.distinct().map(Protos::data).toList());
-        Stood stood = output.stood();
+        Stood stood = output.lastLeft();
         if (stood != null) {
             record.setValue(Protos.data(stood.command().value()))
                     .setTuple(stood.command().tuple())
@@ -102,7 +102,7 @@ public final class OutputRecords {
         }
         // Before format 3, what stood in place of a value was kept in words. The next reading tells it again.
         return record.getInsteadCount() > 0
-                ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE, true))
+                ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE, true, false))
                 : new Actuator(null, stood, inDoubt, new Actuator.Standing());
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -195,7 +196,6 @@ final class Outputs {
             lines.add(line.point);
             partRanks.put(line.point, rank);
         }
-        takeBackWhatAPartLostInSilence();
     }
 
     /** A part that outranks the other writers goes before the lines that they hold up, which keep their order. */
@@ -257,13 +257,14 @@ final class Outputs {
         }
     }
 
-    /**
-     * Takes in the readings of one request, and says whether they show no other writer.
-     *
-     * @param afterSilence whether the equipment has been silent since these points were last read
-     */
-    boolean saw(Port.Readings read, long nowUs, long request, boolean afterSilence) {
+    /** Takes in the readings of one request, and says whether they show no other writer. */
+    boolean saw(Port.Readings read, long nowUs, long request) {
         Map<Integer, Value> readings = new TreeMap<>(read.byPoint());
+        read.mayBeEchoes().forEach((point, value) -> {
+            if (at(point).isAnothers(equipment.point(point), new Actuator.Seen(value, nowUs, request))) {
+                readings.put(point, value);
+            }
+        });
         new TreeMap<>(read.reports()).forEach((point, report) -> {
             sawSlots(point, report);
             readings.computeIfPresent(point, (same, reading) -> ownersAt(point)
@@ -272,12 +273,11 @@ final class Outputs {
         for (int point : signals.points()) {
             Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
         }
-        Cause cause = afterSilence && !signals.showsRestarts() && !isStuck() ? Cause.IN_SILENCE : Cause.OTHER_WRITER;
         boolean isExplained = true;
         for (Map.Entry<Integer, Value> reading : readings.entrySet()) {
             Equipment.Point point = equipment.point(reading.getKey());
             if (point.isActuator()) {
-                Actuator.Seen seen = new Actuator.Seen(reading.getValue(), nowUs, request, cause);
+                Actuator.Seen seen = new Actuator.Seen(reading.getValue(), nowUs, request);
                 if (!seen.value().equals(lastReadings.put(reading.getKey(), seen.value()))) {
                     known = null;
                 }
@@ -285,7 +285,6 @@ final class Outputs {
                 change(reading.getKey(), output -> output.saw(point, seen));
             }
         }
-        takeBackWhatAPartLostInSilence();
         takeBackWhatIsVacant();
         return isExplained
                 && !reports.showForeignValues()
@@ -293,8 +292,11 @@ final class Outputs {
                 && overrides().allMatch(each -> at(each).isNotKept());
     }
 
-    void silenced() {
-        List.copyOf(unsettled.keySet()).forEach(point -> change(point, Actuator::silenced));
+    /** Nobody knows what these points have shown for a while. */
+    void unwatched(Collection<Integer> points) {
+        for (int point : points.stream().filter(unsettled::containsKey).toList()) {
+            change(point, output -> output.unwatched(equipment.point(point)));
+        }
     }
 
     /** An operator's word that whatever the equipment shows may be written over. */
@@ -371,9 +373,11 @@ final class Outputs {
     Optional<String> refusal() {
         for (Map.Entry<Integer, Actuator> each : unsettled.entrySet()) {
             Command wanted = each.getValue().wanted();
-            if (wanted != null && each.getValue().state() instanceof Owed owed && owed.refusal() != null) {
+            if (wanted != null
+                    && each.getValue().state() instanceof Owed owed
+                    && owed.past() instanceof Actuator.Refused refused) {
                 return Optional.of("it refuses " + wanted.value() + " for " + equipment.nameOf(each.getKey()) + ": "
-                        + owed.refusal());
+                        + refused.why());
             }
         }
         return Optional.empty();
@@ -472,15 +476,6 @@ final class Outputs {
         }
     }
 
-    /** Where nothing shows a restart, a part that the equipment voted for is worth one more write, since the rest of its transaction has acted. */
-    private void takeBackWhatAPartLostInSilence() {
-        for (int point : commanded.keySet()) {
-            if (at(point).state() instanceof Changed changed && changed.cause() == Cause.IN_SILENCE) {
-                put(point, at(point).takeBack(equipment.point(point)));
-            }
-        }
-    }
-
     /** Equipment that keeps each writer's command apart has lost Rouse's, as in a restart. Writing it again undoes nobody else's. */
     private void takeBackWhatIsVacant() {
         List<Integer> vacant = unsettled.keySet().stream()
@@ -512,12 +507,6 @@ final class Outputs {
                 .toList();
         lines.removeIf(point -> !commanded.containsKey(point));
         lines.addAll(0, earlier);
-    }
-
-    /** Tries that fail again and again leave the equipment unwatched for long, which must not excuse every change at its panel. */
-    private boolean isStuck() {
-        return unsettled.values().stream()
-                .anyMatch(output -> output.state() instanceof Owed owed && owed.failures() > 1);
     }
 
     private Stream<Integer> overrides() {

@@ -51,10 +51,15 @@ public interface Port {
     /** How a request ended. */
     sealed interface Reply {}
 
-    /** Equipment that ranks its writers adds a report of each actuator. The reading of one is then of what Rouse has there. */
-    record Readings(Map<Integer, Value> byPoint, Map<Integer, OutputReport> reports) implements Reply {
+    /**
+     * Equipment that ranks its writers adds a report of each actuator. The reading of one is then of what Rouse has there.
+     *
+     * @param mayBeEchoes values of actuators that are either the device's own or a bridge's echo of somebody's command
+     */
+    record Readings(Map<Integer, Value> byPoint, Map<Integer, OutputReport> reports, Map<Integer, Value> mayBeEchoes)
+            implements Reply {
         public Readings(Map<Integer, Value> byPoint) {
-            this(byPoint, Map.of());
+            this(byPoint, Map.of(), Map.of());
         }
     }
 
@@ -87,10 +92,21 @@ public interface Port {
     /** The equipment has taken a write. If it is {@code stillWorking}, it has said that the value may be slow to show. */
     record Accepted(boolean stillWorking) implements Reply {}
 
-    /** The equipment answered, and did nothing. */
-    record Refused(String why) implements Reply {}
+    /** The equipment answered, and would not do it. */
+    sealed interface Refusal extends Reply {
+        String why();
+    }
 
-    /** A write may have happened or not. */
+    /** It did nothing. */
+    record Refused(String why) implements Refusal {}
+
+    /** It took a part of the value, and not the rest. */
+    record HalfWritten(String why) implements Refusal {}
+
+    /** The equipment did nothing and told nothing, though the port has asked it several times. It may be asked again. */
+    record Busy(String why) implements Reply {}
+
+    /** A write may have happened, in whole or in part, or not at all. */
     record Unanswered(String why) implements Reply {}
 
     /** The write's time ran out before its turn came. */

@@ -49,6 +49,9 @@ final class ReadPlan {
         /** The equipment tells of every point's changes, and another batch shows that it is there. */
         boolean isFollowed;
 
+        /** In a row. */
+        int busyReplies;
+
         long answeredIn;
         long readIn;
         long readSinceUs = LONG_AGO;

@@ -45,6 +45,16 @@ public interface ReadbackCheck {
      */
     boolean mayBeRounded(Value reading, Value command, boolean moved);
 
+    /** Whether the point can hold no value between the reading and the command. */
+    default boolean isNextTo(Value reading, Value command) {
+        return false;
+    }
+
+    /** Whether a write of the command that broke off, at a point that showed {@code before}, may have left this reading. */
+    default boolean isHalfWritten(Value reading, Value before, Value command) {
+        return false;
+    }
+
     static Value within(Value value, @Nullable BigDecimal min, @Nullable BigDecimal max) {
         if (!(value instanceof Value.Decimal decimal)) {
             return value;
@@ -53,10 +63,8 @@ public interface ReadbackCheck {
         return Value.of(max == null ? number : number.min(max));
     }
 
-    /** Whether the reading is off by less than ten in the last place, and by no more than 2%. */
-    static boolean isRounding(BigDecimal read, BigDecimal commanded, BigDecimal lastPlace) {
-        BigDecimal error = read.subtract(commanded).abs();
-        return error.compareTo(lastPlace.multiply(BigDecimal.TEN)) < 0
-                && error.multiply(BigDecimal.valueOf(50)).compareTo(commanded.abs()) <= 0;
+    /** Whether the reading is within 2% of what was written. */
+    static boolean isRounding(BigDecimal read, BigDecimal written) {
+        return read.subtract(written).abs().multiply(BigDecimal.valueOf(50)).compareTo(written.abs()) <= 0;
     }
 }

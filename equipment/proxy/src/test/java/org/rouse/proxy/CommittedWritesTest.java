@@ -105,6 +105,7 @@ class CommittedWritesTest {
 
     @Test
     void aDriveThatRestartsBetweenTwoWritesGetsBothAgain() {
+        rig.fit(Equipment.Signal.RESTARTS, Value.of(0));
         rig.afterWrite = () -> {
             if (rig.writes.size() == 2) {
                 powerCut();
@@ -133,6 +134,7 @@ class CommittedWritesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 10_000})
     void aDriveThatForgetsItsSetpointAfterItsVoteGetsTheCommit(int commitAfterMs) {
+        rig.fit(Equipment.Signal.RESTARTS, Value.of(0));
         rig.perform(put(SPEED, 40));
         long part = rig.prepare(put(SPEED, 80));
         powerCut();
@@ -232,6 +234,7 @@ class CommittedWritesTest {
     }
 
     private void powerCut() {
+        rig.probe = Value.of(1);
         rig.registers[RUN] = 0;
         rig.registers[SPEED] = 0;
         rig.answers = false;

@@ -9,6 +9,7 @@ import static org.rouse.proxy.WiredRig.put;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -327,6 +328,44 @@ class OverrideTest {
         rig.pass(30_000);
 
         assertThat(rig.registers[SPEED]).isEqualTo(80);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, nothing", "0, nothing", "80, restart", "0, restart", "80, hold", "0, hold"})
+    void aStopDuringTheSilenceAfterAnAcceptedWriteIsNotUndone(int speedBefore, String more) {
+        rig.perform(put(SPEED, speedBefore));
+        rig.afterWrite = () -> rig.answers = false;
+        long part = more.equals("hold")
+                ? rig.start(true, put(SPEED, 40), hold(SPEED, 60, 8_000))
+                : rig.perform(put(SPEED, 60));
+        rig.pass(5_000);
+        rig.afterWrite = () -> {};
+        stopAtThePanel();
+        if (more.equals("restart")) {
+            rig.restart();
+        }
+        rig.pass(5_000);
+        rig.answers = true;
+        rig.pass(20_000);
+        assertStopped();
+        assertThat(rig.isApplied(part)).isFalse();
+
+        rig.handBack();
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly(more.equals("hold") ? "speed 40" : "speed 60");
+    }
+
+    @Test
+    void aStopDuringTheSilenceAfterAVoteIsNotUndoneByItsCommit() {
+        long part = rig.prepare(put(SPEED, 60));
+        rig.answers = false;
+        rig.commit(part);
+        rig.pass(5_000);
+        stopAtThePanel();
+        rig.answers = true;
+        rig.pass(10_000);
+
+        assertStopped();
     }
 
     private void stopAtThePanel() {

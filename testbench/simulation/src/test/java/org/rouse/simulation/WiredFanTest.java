@@ -343,7 +343,18 @@ class WiredFanTest {
         site.pass(8);
         assertThat(fansPart()).isEqualTo(PartState.State.PENDING);
 
+        drive.writes.clear();
         drive.answers = true;
+        site.pass(5);
+        assertThat(drive.writes)
+                .as("no signal tells this restart from a stop at the panel")
+                .isEmpty();
+        assertThat(fansPart()).isNotEqualTo(PartState.State.APPLIED);
+        assertThat(alarms()).contains("override");
+
+        site.ask(
+                "b1",
+                ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice(FAN)));
         site.pass(5);
         assertThat(drive.holding(1)).isEqualTo(800);
         assertThat(fansPart()).isEqualTo(PartState.State.APPLIED);

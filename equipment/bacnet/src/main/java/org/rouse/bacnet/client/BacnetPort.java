@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.rouse.bacnet.codec.Apdu;
-import org.rouse.bacnet.codec.BacnetError;
 import org.rouse.bacnet.codec.ObjectId;
 import org.rouse.bacnet.codec.PropertyRef;
 import org.rouse.bacnet.codec.PropertyResult;
@@ -46,6 +45,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     private final Map<Integer, Map<Integer, Tag>> arrays = new HashMap<>();
     private final Map<Integer, Set<Integer>> spared = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
+    private final Map<Integer, Map<PropertyRef, PropertyResult>> lastPiecewise = new HashMap<>();
 
     private IntConsumer onChange = point -> {};
     private Urgency urgency = Urgency.POLL;
@@ -199,7 +199,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             }
         };
         if (answerBytes == 0) {
-            reader.readEach(refs, finish);
+            readPiecewise(reader, batch.get(0), finish);
             return;
         }
         reader.readTogether(refs, ending -> {
@@ -210,7 +210,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             }
             if (ignored == MOST_IGNORED
                     || (ending instanceof Ending.Declined<?> declined
-                            && ((isUnproven && !isBusy(declined)) || isTooLong(declined)))) {
+                            && ((isUnproven && !saysOnlyBusy(declined)) || isTooLong(declined)))) {
                 answerBytes = batch.size() == 1 || (ignored > 0 && longestAnsweredBytes == 0) ? 0 : bytes / 2;
                 ignored = 0;
                 then.accept(new TooMany());
@@ -220,9 +220,20 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
         });
     }
 
-    private static boolean isBusy(Ending.Declined<?> declined) {
-        return declined.response() instanceof Apdu.Failed failed
-                && failed.error().equals(BacnetError.DEVICE_BUSY);
+    private void readPiecewise(
+            PropertyReader reader, int point, Consumer<Ending<Map<PropertyRef, PropertyResult>>> then) {
+        new PiecewiseReading(reader, objects.get(point), lastPiecewise.getOrDefault(point, Map.of()), ending -> {
+                    if (ending instanceof Ending.Answered<Map<PropertyRef, PropertyResult>> answered) {
+                        lastPiecewise.put(point, answered.answer());
+                    }
+                    then.accept(ending);
+                })
+                .begin();
+    }
+
+    /** An abort for want of time or memory that is given again and again may mean that the request is too large. */
+    private static boolean saysOnlyBusy(Ending.Declined<?> declined) {
+        return declined.isBusy() && declined.response() instanceof Apdu.Failed;
     }
 
     private static boolean isTooLong(Ending.Declined<?> declined) {
@@ -232,6 +243,11 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     }
 
     private Reply readings(List<Integer> batch, Map<PropertyRef, PropertyResult> results) {
+        for (Map.Entry<PropertyRef, PropertyResult> each : results.entrySet()) {
+            if (each.getValue().isBusy()) {
+                return new Busy(each.getKey().object() + " is busy, or changes whenever it is read");
+            }
+        }
         Map<Integer, Value> values = new HashMap<>();
         Map<Integer, OutputReport> reports = new HashMap<>();
         for (int point : batch) {
@@ -246,7 +262,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             }
             values.put(point, reading.value());
         }
-        return new Readings(values, reports);
+        return new Readings(values, reports, Map.of());
     }
 
     private void noteDoubt(int point, ObjectReading reading) {
@@ -284,7 +300,10 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             subscriptions.lapse();
             return new Unanswered(lost.why());
         }
-        return ending instanceof Ending.Declined<?> declined ? new Refused(declined.why()) : new NotSent();
+        if (ending instanceof Ending.Declined<?> declined) {
+            return declined.isBusy() ? new Busy(declined.why()) : new Refused(declined.why());
+        }
+        return new NotSent();
     }
 
     private void replyLater(Reply reply, Consumer<Reply> then) {

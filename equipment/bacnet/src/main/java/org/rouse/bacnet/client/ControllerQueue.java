@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.codec.Apdu;
@@ -21,11 +22,15 @@ import org.rouse.proxy.Port.Urgency;
 /**
  * The requests to one controller. One is under way at a time, which is all that a small controller takes, and the most urgent goes next.
  * A reading is sent again half way through its time. A write never is, since its copy could land after a later one.
+ * A request that finds the controller busy is made again, for half a second.
  */
 final class ControllerQueue {
     private static final int INVOKE_IDS = 256;
     /** An id whose answer may still come is not used for so long, or that answer would pass for a fresh one. */
     private static final long QUARANTINE_US = 60_000_000;
+
+    private static final long BUSY_PAUSE_US = 50_000;
+    private static final int BUSY_PAUSES = 10;
 
     private final BacnetNode node;
     private final Loop loop;
@@ -66,14 +71,36 @@ final class ControllerQueue {
     }
 
     void ask(Asker asker, int service, ByteString body, long untilUs, Consumer<Ending<ByteString>> then) {
-        waiting.add(new Asked(asker, service, body, untilUs, then));
-        loop.execute(this::sendNext);
+        ask(asker, service, body, untilUs, answer -> false, then);
+    }
+
+    /** For a service whose answer may itself say that a part of the controller is busy. */
+    void ask(
+            Asker asker,
+            int service,
+            ByteString body,
+            long untilUs,
+            Predicate<Ending<ByteString>> saysBusy,
+            Consumer<Ending<ByteString>> then) {
+        askWhileBusy(new Asked(asker, service, body, untilUs, then), saysBusy, BUSY_PAUSES);
     }
 
     void receive(Apdu.Response response) {
         if (underWay != null && response.invoke() == invoke) {
             underWay.receive(response);
         }
+    }
+
+    private void askWhileBusy(Asked asked, Predicate<Ending<ByteString>> saysBusy, int pausesLeft) {
+        waiting.add(new Asked(asked.asker, asked.service, asked.body, asked.untilUs, ending -> {
+            boolean isBusy = ending instanceof Ending.Declined<?> declined ? declined.isBusy() : saysBusy.test(ending);
+            if (isBusy && pausesLeft > 0) {
+                loop.after(BUSY_PAUSE_US, () -> askWhileBusy(asked, saysBusy, pausesLeft - 1));
+            } else {
+                asked.end(ending);
+            }
+        }));
+        loop.execute(this::sendNext);
     }
 
     private void sendNext() {

@@ -1,5 +1,6 @@
 package org.rouse.bacnet.client;
 
+import java.util.Set;
 import java.util.function.Function;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.codec.BadPacketException;
@@ -10,6 +11,14 @@ sealed interface Ending<T> {
 
     /** The controller did nothing, and said so with an error, a reject or an abort. */
     record Declined<T>(Apdu.Response response) implements Ending<T> {
+        /** Preempted-by-higher-priority-task, application-exceeded-reply-time and out-of-resources. */
+        private static final Set<Integer> BUSY_ABORTS = Set.of(3, 8, 9);
+
+        boolean isBusy() {
+            return (response instanceof Apdu.Failed failed && failed.error().isBusy())
+                    || (response instanceof Apdu.Abort abort && BUSY_ABORTS.contains(abort.reason()));
+        }
+
         String why() {
             return response instanceof Apdu.Failed failed
                     ? failed.error().toString()

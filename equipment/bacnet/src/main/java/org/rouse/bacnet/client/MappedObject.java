@@ -39,7 +39,6 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
         return rating.role() == DevicePoint.Role.ACTUATOR;
     }
 
-    /** The array comes last, so that where each takes a request it explains any change of the present value. */
     List<PropertyRef> properties() {
         return Stream.of(PropertyRef.STATUS_FLAGS, PropertyRef.PRESENT_VALUE, PropertyRef.PRIORITY_ARRAY)
                 .limit(spec.getCommandable() ? 3 : 2)
@@ -106,12 +105,7 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
 
     @Override
     public boolean mayBeRounded(Value reading, Value command, boolean moved) {
-        return type.isAnalog()
-                && !spec.hasTolerance()
-                && compare(
-                        reading,
-                        command,
-                        (read, commanded) -> ReadbackCheck.isRounding(read, commanded, commanded.ulp()));
+        return type.isAnalog() && !spec.hasTolerance() && compare(reading, command, ReadbackCheck::isRounding);
     }
 
     /** False unless both are numbers, and in one slot if the object has slots. */

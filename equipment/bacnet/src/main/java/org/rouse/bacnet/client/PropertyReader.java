@@ -14,7 +14,7 @@ import org.rouse.bacnet.codec.ReadProperty;
 
 /** Reads properties of one controller, in one request or in one for each. */
 record PropertyReader(ControllerQueue queue, ControllerQueue.Asker asker) {
-    /** An error is the property's result, as it would be among many. */
+    /** An error is the property's result, as it would be among many, unless it says that the controller is busy. */
     void readOne(PropertyRef ref, Consumer<Ending<PropertyResult>> then) {
         ReadProperty request = new ReadProperty(ref);
         queue.ask(
@@ -25,6 +25,7 @@ record PropertyReader(ControllerQueue queue, ControllerQueue.Asker asker) {
                 ending -> then.accept(
                         ending instanceof Ending.Declined<ByteString> declined
                                         && declined.response() instanceof Apdu.Failed failed
+                                        && !declined.isBusy()
                                 ? new Ending.Answered<>(failed.error())
                                 : ending.map(request::decodeAnswer)));
     }
@@ -36,6 +37,9 @@ record PropertyReader(ControllerQueue queue, ControllerQueue.Asker asker) {
                 ReadMultiple.SERVICE,
                 request.encode(),
                 Long.MAX_VALUE,
+                ending -> ending.map(request::decodeAnswer)
+                                instanceof Ending.Answered<Map<PropertyRef, PropertyResult>> answered
+                        && answered.answer().values().stream().anyMatch(PropertyResult::isBusy),
                 ending -> then.accept(ending.map(request::decodeAnswer)));
     }
 

@@ -17,6 +17,9 @@ public record BacnetError(int errorClass, int code) implements PropertyResult {
     public static final BacnetError NOT_AN_ARRAY = new BacnetError(2, 50);
     public static final BacnetError NO_SPACE = new BacnetError(3, 19);
 
+    /** Configuration-in-progress, device-busy and busy. */
+    private static final List<Integer> BUSY_CODES = List.of(2, 3, 82);
+
     private static final Map<BacnetError, String> NAMES = Map.of(
             DEVICE_BUSY,
             "device-busy",
@@ -38,6 +41,12 @@ public record BacnetError(int errorClass, int code) implements PropertyResult {
         TagReader pair =
                 new TagReader(new TagReader(tags).optional(0).map(Tag::children).orElse(tags));
         return new BacnetError(pair.application().small(), pair.application().small());
+    }
+
+    /** Whether it only says "not now". */
+    @Override
+    public boolean isBusy() {
+        return BUSY_CODES.contains(code);
     }
 
     List<Tag> encoded() {

@@ -18,6 +18,10 @@ public sealed interface PropertyResult permits PropertyResult.Contents, BacnetEr
         return List.of();
     }
 
+    default boolean isBusy() {
+        return false;
+    }
+
     default Optional<Tag> single() {
         return tags().size() == 1 ? Optional.of(tags().get(0)) : Optional.empty();
     }

@@ -105,6 +105,9 @@ public final class SimulatedBridge {
 
     private void begin(Request request) {
         SimulatedDrive drive = units.get(request.unit());
+        if (drive != null) {
+            drive.observer().asked();
+        }
         if (drive == null || !drive.hears()) {
             giveUp(request);
             return;

@@ -256,6 +256,9 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
     }
 
     void receive(BacnetAddress from, Apdu apdu, long leftUs) {
+        if (apdu instanceof Apdu.Confirmed) {
+            observer.asked();
+        }
         if (!hears()) {
             return;
         }

@@ -62,6 +62,9 @@ public final class SimulatedDrive implements SimulatedEquipment {
 
     /** Hears of all that happens to the outputs. */
     public interface Observer {
+        /** A request has come, and has yet to be heard. */
+        default void asked() {}
+
         default void written(String point, long sentUs, double written, double stands) {}
 
         /** By the panel or a restart. */
@@ -236,6 +239,12 @@ public final class SimulatedDrive implements SimulatedEquipment {
         for (int done = 0; done < words.size(); ) {
             Address at = new Address(table, request.getChar(1) + done);
             DrivePoint point = byRegister.get(at);
+            if (function == 6 && habits.writes == Writes.SINGLE && point != null && point.width() > 1) {
+                List<Integer> whole = new ArrayList<>(point.coding().words(value(point.name())));
+                whole.set(at.number() - point.at().number(), words.get(0));
+                words = whole;
+                at = point.at();
+            }
             if (point == null
                     || point.kind() != Kind.OUTPUT
                     || !point.at().equals(at)

@@ -117,6 +117,12 @@ public final class SimulatedValve {
         deaths += begins ? 1 : -1;
     }
 
+    /** After a power cut, in which it has gone to this position, it counts its frames from the start. */
+    public void joinAgainAt(int to) {
+        frames = 0;
+        moveTo(to);
+    }
+
     public void loseCommands(double share) {
         lostShare = share;
     }

@@ -157,6 +157,45 @@ class MqttDevicesTest {
         assertThat(ward.valve.position()).isEqualTo(60);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aValveThatJoinsAgainClosedShowsAnOverride(Echo echo) {
+        Ward ward = new Ward(Style.LORAWAN, echo);
+        ward.commit(PUT);
+        ward.valve.joinAgainAt(0);
+        ward.pass(15);
+
+        assertThat(ward.alarms()).contains("override");
+        assertThat(ward.submit("rd b/valve-0 (\"position\", 60)", Urgency.NORMAL)
+                        .getOutcome())
+                .isEqualTo(Outcome.ABORTED);
+    }
+
+    @Test
+    void aValveThatJoinsAgainAtItsPendingCommandConfirmsIt() {
+        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        ward.valve.loseCommands(1);
+        ward.commit(PUT);
+        ward.valve.joinAgainAt(60);
+        ward.pass(15);
+
+        assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
+    }
+
+    @Test
+    void aChangeThatFirstCameUnderARepeatedStampIsAnOverrideOnceAReportHasItToo() {
+        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        ward.commit(PUT);
+        ward.valve.die(true);
+        for (String message : List.of("100,60", "100,5", "101,5")) {
+            ward.valve.publishVerbatim(
+                    "{\"fCnt\":" + message.replace(",", ",\"object\":{\"temperature\":20,\"position\":") + "}}");
+            ward.pass(2);
+        }
+
+        assertThat(ward.alarms()).contains("override");
+    }
+
     private static final class Ward {
         final ValveRoom room;
         final SimulatedValve valve;
