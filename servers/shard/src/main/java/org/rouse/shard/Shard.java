@@ -283,7 +283,7 @@ public final class Shard implements Replica.Machine {
                         own.nowUs() + steadyOffsetUs,
                         committedState,
                         random),
-                committedState.clock().takeOver(),
+                committedState.clock().takeOver(committedState.clusterVersion()),
                 ending -> {
                     if (term == leadingTerm) {
                         leaderError = ending;

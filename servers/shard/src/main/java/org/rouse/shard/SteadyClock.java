@@ -15,12 +15,16 @@ final class SteadyClock {
     /** Half the least bound of a part, so no leader that wrote the last entry has found such a part overdue. */
     private static final long LAST_ENTRIES_US = 5_000_000;
 
+    /** Coordinators' dates may differ by this and still be right. */
+    private static final long DATES_AGREE_WITHIN_US = 1_000_000;
+
     private final Loop loop;
     private long offsetUs;
     private boolean hasRun;
     private boolean keptUp = true;
 
     private long lastEntryUs;
+    private long lastEntryWallUs;
     /** The time of the last entry that this replica saw committed soon after it was proposed. */
     private long promptEntryUs;
 
@@ -44,6 +48,7 @@ final class SteadyClock {
         keptUp &= hasRun && !isNewClock;
         hasRun = true;
         lastEntryUs = entry.getSteadyUs();
+        lastEntryWallUs = entry.getWallUs();
         if (nowUs() - lastEntryUs < SlowCommits.SLOW_US) {
             promptEntryUs = lastEntryUs;
         }
@@ -66,6 +71,7 @@ final class SteadyClock {
         keptUp = false;
         hasRun = true;
         lastEntryUs = header.getSteadyUs();
+        lastEntryWallUs = header.getWallUs();
         promptEntryUs = lastEntryUs;
     }
 
@@ -81,7 +87,11 @@ final class SteadyClock {
     }
 
     /** A new leader's first fact. */
-    TookOver.Builder takeOver() {
-        return TookOver.newBuilder().setAfterOutage(!keptUp);
+    TookOver.Builder takeOver(int clusterVersion) {
+        TookOver.Builder fact = TookOver.newBuilder().setAfterOutage(!keptUp);
+        long missedUs = (loop.wallUs() - lastEntryWallUs) - (nowUs() - lastEntryUs);
+        return !keptUp && clusterVersion >= 5 && missedUs > -DATES_AGREE_WITHIN_US
+                ? fact.setOutageByDateUs(Math.max(0, missedUs))
+                : fact;
     }
 }

@@ -59,7 +59,8 @@ class ReplayedHoldTest {
 
         committedState.apply(LogEntry.newBuilder()
                 .setFormat(format)
-                .addFacts(Fact.newBuilder().setTookOver(committedState.clock().takeOver()))
+                .addFacts(
+                        Fact.newBuilder().setTookOver(committedState.clock().takeOver(committedState.clusterVersion())))
                 .build());
 
         assertThat(endsUs(committedState)).as("the end after the take-over").isEqualTo(endsUs);

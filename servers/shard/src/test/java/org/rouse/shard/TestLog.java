@@ -40,6 +40,14 @@ final class TestLog {
         elect(false);
     }
 
+    /** Nobody leads for this long, and the next leader's steady clock misses that time. */
+    void goDownFor(long ms) {
+        shard().stoppedLeading();
+        term++;
+        campus.pass(ms);
+        electAnother();
+    }
+
     /** The new leader has followed the log, so that it knows of no outage. */
     void electAFollower() {
         elect(true);

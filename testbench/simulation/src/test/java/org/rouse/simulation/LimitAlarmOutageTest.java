@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -139,6 +140,22 @@ class LimitAlarmOutageTest {
         shop.pass(70);
 
         assertThat(alarms(shop)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 20, 0", "false, 70, 1", "true, 20, 0", "true, 70, 1"})
+    void anExcursionThatEndsInAPauseRaisesItsAlarmOnlyIfItLastedItsDelay(
+            boolean beginsBefore, int lastsS, int raised, @TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.sample("b1/co2", "ppm", beginsBefore ? 900 : 500);
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a test"));
+        shop.sample("b1/co2", "ppm", 900);
+        shop.pass(lastsS);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.pass(120);
+        shop.resume();
+
+        assertThat(alarms(shop)).hasSize(raised).allMatch(Alarm::getCauseEnded);
     }
 
     private static Workshop withTheTable(Path folder) throws IOException {

@@ -79,15 +79,10 @@ public record OpenAlarm(
                 null);
     }
 
-    /** By what makes an alarm the same one at a later look. A cell that spans buildings is one alarm, acknowledged if it is in any. */
+    /** By what makes an alarm the same one at a later look. A cell that spans buildings has one in each, with that building's route. */
     public static Map<String, OpenAlarm> of(Status status) {
         Map<String, OpenAlarm> alarms = new LinkedHashMap<>();
-        status.buildings().stream()
-                .flatMap(OpenAlarm::of)
-                .forEach(alarm -> alarms.merge(
-                        alarm.key(),
-                        alarm,
-                        (first, other) -> other.acknowledged && !first.acknowledged ? other : first));
+        status.buildings().stream().flatMap(OpenAlarm::of).forEach(alarm -> alarms.putIfAbsent(alarm.key(), alarm));
         return alarms;
     }
 
@@ -147,14 +142,19 @@ public record OpenAlarm(
                 + (latestText == null ? "" : " (latest: " + latestText + ")")
                 + (count > 1 ? " (raised " + count + " times)" : "")
                 + (escalatedTo == null ? "" : " (escalated to " + escalatedTo + ")")
-                + (unconfirmed ? " (unconfirmed since a change of leader)" : "")
+                + (unconfirmed ? " (unconfirmed: its cause cannot be seen now)" : "")
                 + (acknowledged
                         ? " (acknowledged by " + acknowledgedBy + " at " + acknowledgedAt + "; its cause lasts)"
                         : "");
     }
 
-    /** A bag may wait for several transactions, and the text names each. */
+    /** The shard's id stands for the alarm's cause. One that no shard has logged goes by its words, and a site is out of reach only once. */
     private String key() {
-        return id != null && !clearsItself ? id : kind + " " + subject + (kind.equals("waiting") ? " " + text : "");
+        if (id != null) {
+            return id;
+        }
+        return kind.equals(LEADERLESS) || kind.equals(OUT_OF_REACH)
+                ? kind + " " + subject
+                : String.join(" ", building, kind, subject, kind.equals("waiting") ? text : "");
     }
 }

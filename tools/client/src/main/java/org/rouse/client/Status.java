@@ -139,7 +139,7 @@ public record Status(
             List<Shelving> shelvings,
             List<String> routes) {}
 
-    /** The alarms of one kind and subject call nobody for a while. The id is that of the one which was shelved. */
+    /** An alarm calls nobody for a while, even if it closes and opens again. The id is the one that it had when it was shelved. */
     public record Shelving(
             String id,
             String kind,
@@ -152,7 +152,7 @@ public record Status(
      * Something that needs a person. One that {@code clearsItself} has no {@code id} while the cluster is being upgraded.
      *
      * @param active whether its cause lasts; release 0.3.0 does not say
-     * @param unconfirmed an earlier leader noticed it, and the present one cannot tell yet whether it lasts
+     * @param unconfirmed nothing shows at present whether its cause lasts
      * @param escalatedTo the route that it has also gone to, since nobody acknowledged it in time
      * @param latestText what its rule last gave in the same match, if that is another text
      * @param raisedAt when its cause last began

@@ -24,8 +24,8 @@ const confirmed = new Set();
 const WIDE_KINDS = ['leaderless', 'out-of-reach', 'halted', 'paused', 'unserved', 'radio', 'unheard'];
 
 const idOf = ({building, id}) => `${building}:${id}`;
-const keyOf = alarm => alarm.id && !alarm.clears_itself ? idOf(alarm)
-  : `${alarm.kind} ${alarm.subject} ${alarm.kind === 'waiting' ? alarm.text : ''}`;
+const keyOf = alarm => alarm.id ? idOf(alarm)
+  : `${alarm.kind === 'out-of-reach' ? '' : alarm.building} ${alarm.kind} ${alarm.subject} ${alarm.kind === 'waiting' ? alarm.text : ''}`;
 
 const rank = alarm => [!WIDE_KINDS.includes(alarm.kind), Boolean(alarm.acknowledged),
   [...TONES.keys()].indexOf(alarm.severity), alarm.since ? -Date.parse(alarm.since) : Number.MIN_SAFE_INTEGER];
@@ -38,7 +38,7 @@ const mostUrgentFirst = found => found.map(alarm => [rank(alarm), alarm])
 const placeOf = ({subject, building}) =>
   [subject, subject.slice(subject.indexOf(':') + 1)].find(name => isWithin(name, building)) ?? building;
 
-/** Those that are not shelved. A cell that spans buildings is one alarm. */
+/** Those that are not shelved. A cell that spans buildings has one in each. */
 export function openAlarms(status) {
   const alarms = new Map();
   for (const {name, leader, site, out_of_reach: isFar, waiting_for: text, alarms: own} of status.buildings) {
@@ -46,8 +46,7 @@ export function openAlarms(status) {
     const leaderless = {...cause, severity: 'critical', since: null, id: null, count: 1};
     for (const alarm of leader === null ? [leaderless] : own) {
       const placed = {...alarm, building: name};
-      const known = alarms.get(keyOf(placed));
-      alarms.set(keyOf(placed), !known || (alarm.acknowledged && !known.acknowledged) ? placed : known);
+      alarms.set(keyOf(placed), alarms.get(keyOf(placed)) ?? placed);
     }
   }
   return [...alarms.values()].filter(alarm => !alarm.shelved);
@@ -82,9 +81,9 @@ async function acknowledge(alarm) {
   }
 }
 
-const shelve = ({building, id, kind, subject}) => ask({
+const shelve = ({building, id, subject}) => ask({
   title: `Shelve ${subject}`,
-  about: `No alarm of the kind ${kind} and this subject calls anybody until the time is up, even one that closes and opens again.`,
+  about: 'This alarm calls nobody until the time is up, even if it closes and opens again.',
   fields: [{name: 'hours', label: 'For', options: SHELF_HOURS, value: '8'}, REASON],
   verb: 'Shelve',
   submit: ({hours, why}, reopen) => order({title: `Shelve ${subject} for ${hours} h`, reopen},
@@ -129,7 +128,7 @@ const story = alarm => [
   alarm.latest_text && note(`Latest: ${alarm.latest_text}`),
   alarm.active === false && note('It has returned to normal.'),
   alarm.escalated_to && note(`Escalated to ${alarm.escalated_to}.`),
-  alarm.unconfirmed && note('Unconfirmed since a change of leader.'),
+  alarm.unconfirmed && note('Unconfirmed: its cause cannot be seen now.'),
   alarm.acknowledged && note(`Acknowledged by ${alarm.acknowledged_by}, ${dateAndTime(alarm.acknowledged_at)}. Its cause lasts.`),
 ];
 

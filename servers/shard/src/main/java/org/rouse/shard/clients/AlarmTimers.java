@@ -17,6 +17,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Excursion;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.ShardState;
@@ -42,7 +43,7 @@ final class AlarmTimers {
     /** When each alarm that has an escalation is due for it, on the steady clock. */
     private Map<Calling, Long> escalations = Map.of();
 
-    private Map<String, Asked> askedByLimit = new HashMap<>();
+    private Map<AlarmKey, Asked> askedByLimit = new HashMap<>();
     private long seenChanges = -1;
     private long seenVersion;
     private long nextEscalationUs = Long.MAX_VALUE;
@@ -86,23 +87,15 @@ final class AlarmTimers {
     private long raiseLimits(long nowUs) {
         long nextUs = Long.MAX_VALUE;
         int raised = 0;
-        Map<String, Asked> earlier = askedByLimit;
+        Map<AlarmKey, Asked> earlier = askedByLimit;
         askedByLimit = new HashMap<>();
         for (Excursion excursion : context.state().excursions().all()) {
-            long dueUs = excursion.getOver() ? Math.min(nowUs, excursion.getDueSteadyUs()) : excursion.getDueSteadyUs();
-            DeviceSpec unheard = dueUs <= nowUs ? unheardSensor(excursion) : null;
-            if (unheard != null && awaits(excursion.getLimit(), unheard, earlier, nowUs)) {
+            long dueUs = Excursions.dueUs(excursion, nowUs);
+            DeviceSpec unheard = dueUs <= nowUs ? unheardSensor(excursion, dueUs) : null;
+            if (unheard != null && awaits(Excursions.keyOf(excursion), unheard, earlier, nowUs)) {
                 nextUs = Math.min(nextUs, (nowUs / POLL_US + 1) * POLL_US);
             } else if (dueUs <= nowUs && raised++ < MOST_AT_ONCE) {
-                context.log()
-                        .record(Fact.newBuilder()
-                                .setRaised(Alarm.newBuilder()
-                                        .setKind(Excursions.ALARM_KIND)
-                                        .setSubject(excursion.getLimit())
-                                        .setText(excursion.getText()
-                                                + (unheard == null ? "" : ", when the sensor was last heard"))
-                                        .setSinceUs(context.wallUs(dueUs))
-                                        .setCauseEnded(excursion.getOver())));
+                raise(excursion, dueUs, unheard != null);
             } else {
                 nextUs = Math.min(nextUs, dueUs);
             }
@@ -110,20 +103,35 @@ final class AlarmTimers {
         return nextUs;
     }
 
-    /** The excursion's sensor, if a reading that ended it within its delay may still be on its way. A pause logs no readings. */
-    private @Nullable DeviceSpec unheardSensor(Excursion excursion) {
+    private void raise(Excursion excursion, long dueUs, boolean isUnheard) {
+        Alarm.Builder alarm = Alarm.newBuilder()
+                .setKind(Excursions.ALARM_KIND)
+                .setSubject(excursion.getLimit())
+                .setText(excursion.getText() + (isUnheard ? ", when the sensor was last heard" : ""))
+                .setSinceUs(context.wallUs(dueUs))
+                .setCauseEnded(excursion.getOver());
+        if (!excursion.getSide().isEmpty()) {
+            alarm.setDetail(excursion.getSide())
+                    .setUnacknowledgedUs(context.loop().wallUs());
+        }
+        context.log().record(Fact.newBuilder().setRaised(alarm));
+    }
+
+    /** The excursion's sensor, if a reading that ended it within its delay may still be on its way. */
+    private @Nullable DeviceSpec unheardSensor(Excursion excursion, long dueUs) {
         String name = excursion.getLimit().substring(excursion.getLimit().indexOf(':') + 1);
         DeviceSpec sensor = context.plan().devices().get(name);
         if (sensor == null || excursion.getOver()) {
             return null;
         }
-        long loggedUs = context.state().device(name).sampledUs();
-        long heardUs = context.isPaused() ? loggedUs : Math.max(loggedUs, watermarks.of(name));
-        return heardUs >= excursion.getDueSteadyUs() ? null : sensor;
+        boolean followsReadings = !context.isPaused() || context.clusterVersion() >= AlarmKey.DETAILS_VERSION;
+        boolean isHeard = context.state().device(name).sampledUs() >= excursion.getDueSteadyUs()
+                || (followsReadings && watermarks.of(name) >= dueUs);
+        return isHeard ? null : sensor;
     }
 
     /** Asks the sensor, and tells whether it still has time to answer. Each reading of a backlog starts that time again. */
-    private boolean awaits(String limit, DeviceSpec sensor, Map<String, Asked> earlier, long nowUs) {
+    private boolean awaits(AlarmKey limit, DeviceSpec sensor, Map<AlarmKey, Asked> earlier, long nowUs) {
         long takenUs = context.state().device(sensor.getName()).sampledUs();
         Asked asked = earlier.get(limit);
         if (asked == null || asked.takenUs != takenUs) {

@@ -4,48 +4,69 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.shard.state.AlarmKey;
 
 /**
- * How the conditions that a leader sees differ from those in the log. A condition is known by its kind and subject, so it keeps its id
- * and its acknowledgement when its text changes. Where several have one kind and subject, equal texts are paired first.
- *
- * @param news those that have begun, and, with their ids, those that have a new text
- * @param unseen those that only the log has
+ * How the conditions that a leader sees differ from those in the log. A condition is known by its {@link AlarmKey}, so it keeps its id
+ * and its acknowledgement when its text changes.
  */
-record ConditionChanges(List<Alarm> news, List<Alarm> unseen) {
-    private record Topic(String kind, String subject) {
-        Topic(Alarm alarm) {
-            this(alarm.getKind(), alarm.getSubject());
+final class ConditionChanges {
+    private final boolean logsDetails;
+    private final Map<AlarmKey, Alarm> fresh = new LinkedHashMap<>();
+    private final List<Alarm> news = new ArrayList<>();
+    private final List<Alarm> unseen;
+
+    ConditionChanges(Collection<Alarm> logged, List<Alarm> seen, int clusterVersion, long wallUs) {
+        logsDetails = clusterVersion >= AlarmKey.DETAILS_VERSION;
+        seen.forEach(alarm -> fresh.putIfAbsent(AlarmKey.ofCondition(alarm), alarm));
+        unseen = new ArrayList<>(logged);
+        unseen.removeIf(known -> known.hasDetail() && pair(known, AlarmKey.ofCondition(known)));
+        if (unseen.stream().anyMatch(known -> !known.hasDetail())) {
+            pairOlder(alarm -> List.of(alarm.getKind(), alarm.getSubject(), alarm.getText()));
+            pairOlder(alarm -> List.of(alarm.getKind(), alarm.getSubject()));
         }
+        fresh.values()
+                .forEach(alarm ->
+                        news.add(forTheLog(alarm, 0).setUnacknowledgedUs(wallUs).build()));
     }
 
-    private record Wording(Topic topic, String text) {
-        Wording(Alarm alarm) {
-            this(new Topic(alarm), alarm.getText());
-        }
+    /** Those that have begun, and, with their ids, those that have a new text. */
+    List<Alarm> news() {
+        return news;
     }
 
-    static ConditionChanges between(Collection<Alarm> logged, List<Alarm> seen) {
-        Map<Wording, Alarm> fresh = new LinkedHashMap<>();
-        seen.forEach(alarm -> fresh.putIfAbsent(new Wording(alarm), alarm));
-        Map<Topic, Deque<Alarm>> unpaired = new LinkedHashMap<>();
-        for (Alarm alarm : logged) {
-            if (fresh.remove(new Wording(alarm)) == null) {
-                unpaired.computeIfAbsent(new Topic(alarm), any -> new ArrayDeque<>())
-                        .add(alarm);
-            }
-        }
-        List<Alarm> news = new ArrayList<>();
-        fresh.forEach((wording, alarm) -> {
-            Deque<Alarm> known = unpaired.get(wording.topic);
-            long id = known == null || known.isEmpty() ? 0 : known.remove().getConditionId();
-            news.add(alarm.toBuilder().setConditionId(id).build());
+    /** Those that only the log has. */
+    List<Alarm> unseen() {
+        return unseen;
+    }
+
+    /** One that was logged before cluster version 5 has no detail to go by. */
+    private void pairOlder(Function<Alarm, List<String>> likeness) {
+        Map<List<String>, Deque<AlarmKey>> alike = new HashMap<>();
+        fresh.forEach((key, alarm) -> alike.computeIfAbsent(likeness.apply(alarm), any -> new ArrayDeque<>())
+                .add(key));
+        unseen.removeIf(known -> {
+            Deque<AlarmKey> keys = known.hasDetail() ? null : alike.get(likeness.apply(known));
+            return keys != null && !keys.isEmpty() && pair(known, keys.remove());
         });
-        return new ConditionChanges(
-                news, unpaired.values().stream().flatMap(Deque::stream).toList());
+    }
+
+    private boolean pair(Alarm known, AlarmKey key) {
+        Alarm now = fresh.remove(key);
+        if (now != null && (!now.getText().equals(known.getText()) || known.hasDetail() != logsDetails)) {
+            news.add(forTheLog(now, known.getConditionId()).build());
+        }
+        return now != null;
+    }
+
+    private Alarm.Builder forTheLog(Alarm seen, long id) {
+        Alarm.Builder alarm = seen.toBuilder().setConditionId(id);
+        return logsDetails ? alarm.setDetail(seen.getDetail()) : alarm.clearDetail();
     }
 }

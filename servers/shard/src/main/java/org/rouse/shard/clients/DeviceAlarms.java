@@ -161,16 +161,50 @@ final class DeviceAlarms {
         return requireNonNull(context.plan().devices().get(device)).hasMqtt();
     }
 
-    private String fault(String device) {
+    /** One for each broken probe, so that a second calls people though the first was acknowledged. */
+    private List<Alarm> faults(String device) {
         DeviceState state = context.state().device(device);
-        List<String> points =
-                state.unreadable(requireNonNull(context.plan().devices().get(device)));
-        return state.unfit() || points.isEmpty()
-                ? isOverMqtt(device)
-                        ? "its bridge is set to echo commands, or its broker refuses them; the gateway's log says which"
-                        : "the device reports a fault"
-                : "it has no reading of " + String.join(", ", points)
-                        + ": the sensor gives no value, or one outside the point's min and max";
+        String kind = Fitness.FAULT.toString();
+        List<Alarm> faults = new ArrayList<>();
+        for (String point :
+                state.unreadable(requireNonNull(context.plan().devices().get(device)))) {
+            String text = "it has no reading of " + point
+                    + ": the sensor gives no value, or one outside the point's min and max";
+            faults.add(alarm(kind, device, text, state.diagnosedUs()).toBuilder()
+                    .setDetail(point)
+                    .build());
+        }
+        // A backup's health does not say which fault it was, and its alarms may.
+        if (state.condition() == Fitness.FAULT || (faults.isEmpty() && !isOpen(kind, device))) {
+            String text = isOverMqtt(device)
+                    ? "its bridge is set to echo commands, or its broker refuses them; the gateway's log says which"
+                    : "the device reports a fault";
+            faults.add(alarm(kind, device, text, state.diagnosedUs()));
+        }
+        return faults;
+    }
+
+    private boolean isOpen(String kind, String device) {
+        return context.state().conditions().all().stream()
+                .anyMatch(
+                        open -> open.getKind().equals(kind) && open.getSubject().equals(device));
+    }
+
+    /** Null unless the device has a part that should have been applied by now. */
+    static @Nullable Alarm overdue(LeaderContext context, String device) {
+        DeviceState state = context.state().device(device);
+        if (state.pending().isEmpty()) {
+            return null;
+        }
+        PendingPart oldest = state.pending().firstEntry().getValue();
+        long dueUs = PendingParts.dueUs(context, device, oldest);
+        return dueUs < context.steadyUs()
+                ? alarmSince(
+                        "overdue",
+                        device,
+                        "its part of " + Protos.text(oldest.getTxn()) + " is still pending",
+                        context.wallUs(dueUs))
+                : null;
     }
 
     private String safetyRulesOf(List<String> devices) {
@@ -181,18 +215,16 @@ final class DeviceAlarms {
         return rules == 0 ? "" : "; safety rules that need it: " + rules;
     }
 
-    /** All that stand, since one that is left out is taken for cleared. */
     private List<Alarm> ofDevice(String device) {
         List<Alarm> alarms = new ArrayList<>();
         DeviceState state = context.state().device(device);
         Fitness fitness = fitness(device);
-        if (!state.pending().isEmpty() && fitness != Fitness.OUT_OF_SERVICE) {
-            PendingPart oldest = state.pending().firstEntry().getValue();
-            long dueUs = PendingParts.dueUs(context, device, oldest);
-            if (dueUs < context.steadyUs()) {
-                alarms.add(alarm(
-                        "overdue", device, "its part of " + Protos.text(oldest.getTxn()) + " is still pending", dueUs));
-            }
+        Alarm overdue = overdue(context, device);
+        if (overdue != null && fitness != Fitness.OUT_OF_SERVICE) {
+            alarms.add(overdue);
+        }
+        if (fitness == Fitness.FAULT) {
+            alarms.addAll(faults(device));
         }
         String trouble =
                 switch (fitness) {
@@ -200,13 +232,12 @@ final class DeviceAlarms {
                         isOverMqtt(device)
                                 ? "it has not reported within its mqtt_max_age_s or since its gateway started, or the broker is away; the gateway's log says which"
                                 : "the device does not answer";
-                    case FAULT -> fault(device);
                     case OVERRIDE -> override(device);
                     case MISMATCH ->
                         "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";
                     case LOW_BATTERY -> "its battery is low";
                     case OUT_OF_SERVICE -> "the site marks the device out of service, so globs leave it out";
-                    case OK, UNREACHABLE -> null;
+                    case OK, UNREACHABLE, FAULT -> null;
                 };
         if (trouble != null) {
             alarms.add(alarm(fitness.toString(), device, trouble, state.diagnosedUs()));

@@ -158,12 +158,15 @@ public final class LeaderHealth {
         for (StagedPart part : waiting()) {
             long dueUs = part.getSinceSteadyUs() + WAITING_ALARM_US;
             if (dueUs < nowUs) {
-                status.addAlarms(deviceAlarms.alarm(
-                        "waiting",
-                        part.getBag(),
-                        "its part of " + Protos.text(part.getStage().getTxn())
-                                + " stands after then, and has not been carried out",
-                        dueUs));
+                status.addAlarms(deviceAlarms
+                        .alarm(
+                                "waiting",
+                                part.getBag(),
+                                "its part of " + Protos.text(part.getStage().getTxn())
+                                        + " stands after then, and has not been carried out",
+                                dueUs)
+                        .toBuilder()
+                        .setDetail(Protos.text(part.getStage().getTxn())));
             }
         }
         home.parcels().waitingSinceUs().forEach((building, sinceUs) -> {

@@ -23,6 +23,7 @@ import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.RaisedAlarms;
@@ -31,8 +32,8 @@ import org.rouse.shard.state.RaisedAlarms;
  * Keeps the alarms in the log in step with their causes, and shows only what is committed. So every leader shows the same alarms with
  * the same ids, and nobody acknowledges an id that the next leader could give to another alarm.
  *
- * <p>A new leader cannot tell a condition that has ended from one that it has yet to notice. It shows such a one as unconfirmed
- * until it has noticed it, or has had the time to.
+ * <p>A cause is present, absent or unknown, and only an absent one ends its alarm. A condition is unknown, and shown as unconfirmed, while
+ * {@linkplain HiddenConditions other trouble hides it}, or a new leader has not had the time to notice it.
  */
 final class LoggedAlarms {
     private static final long LOOK_EVERY_US = 1_000_000;
@@ -65,7 +66,8 @@ final class LoggedAlarms {
     private final Supplier<Predicate<Alarm>> lastingCauses;
     private final long tookOverUs;
     private final AlarmTimers timers;
-    private final Set<Long> unconfirmed = new HashSet<>();
+    private final Set<Long> unnoticed = new HashSet<>();
+    private Set<Long> hidden = Set.of();
     private long lookedUs;
     private Listing proposed;
     private Listing committed;
@@ -86,7 +88,7 @@ final class LoggedAlarms {
         timers = new AlarmTimers(context, watermarks, this::keepTime);
         context.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
-                .forEach(alarm -> unconfirmed.add(alarm.getConditionId()));
+                .forEach(alarm -> unnoticed.add(alarm.getConditionId()));
         committed = listing(context);
         proposed = committed;
     }
@@ -135,7 +137,7 @@ final class LoggedAlarms {
     List<Alarm> shown() {
         if (isLogged()) {
             return committed.alarms.stream()
-                    .map(alarm -> unconfirmed.contains(alarm.getConditionId())
+                    .map(alarm -> isUnconfirmed(alarm.getConditionId())
                             ? alarm.toBuilder().setUnconfirmed(true).build()
                             : alarm)
                     .toList();
@@ -207,19 +209,34 @@ final class LoggedAlarms {
     private void look() {
         lookedUs = context.steadyUs();
         if (context.log().latestVersion() >= RaisedAlarms.LIVES_VERSION) {
-            ConditionChanges changes =
-                    ConditionChanges.between(context.state().conditions().all(), conditions.get());
-            unconfirmed.retainAll(changes.unseen().stream()
-                    .filter(this::mayYetBeNoticed)
-                    .map(Alarm::getConditionId)
-                    .collect(Collectors.toSet()));
+            ConditionChanges changes = new ConditionChanges(
+                    context.state().conditions().all(),
+                    conditions.get(),
+                    context.clusterVersion(),
+                    context.loop().wallUs());
+            unnoticed.retainAll(idsOf(changes.unseen(), this::mayYetBeNoticed));
+            hidden = idsOf(changes.unseen(), new HiddenConditions(context)::mayLast);
             List<Long> cleared = changes.unseen().stream()
                     .map(Alarm::getConditionId)
-                    .filter(id -> !unconfirmed.contains(id))
+                    .filter(id -> !isUnconfirmed(id))
                     .toList();
             record(changes.news(), cleared, endedCauses());
         }
+        if (context.clusterVersion() >= AlarmKey.DETAILS_VERSION) {
+            context.state().shelvedAlarms().all().stream()
+                    .filter(shelving -> !shelving.hasDetail())
+                    .toList()
+                    .forEach(wide -> ShelveOrders.narrow(context, wide));
+        }
         keepTime();
+    }
+
+    private static Set<Long> idsOf(List<Alarm> conditions, Predicate<Alarm> wanted) {
+        return conditions.stream().filter(wanted).map(Alarm::getConditionId).collect(Collectors.toSet());
+    }
+
+    private boolean isUnconfirmed(long conditionId) {
+        return unnoticed.contains(conditionId) || hidden.contains(conditionId);
     }
 
     private void record(List<Alarm> news, List<Long> cleared, List<Long> ended) {

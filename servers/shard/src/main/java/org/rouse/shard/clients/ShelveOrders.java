@@ -3,6 +3,7 @@ package org.rouse.shard.clients;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
@@ -14,6 +15,7 @@ import org.rouse.rules.Durations;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.shard.state.ShelvedAlarms;
 
@@ -65,6 +67,9 @@ final class ShelveOrders {
                         .setKind(alarm.getKind())
                         .setSubject(alarm.getSubject())
                         .setId(id);
+        if (alarm != null && context.clusterVersion() >= AlarmKey.DETAILS_VERSION) {
+            shelving.setDetail(AlarmKey.of(alarm).detail());
+        }
         record(
                 context,
                 shelving.setBy(asker.getBy())
@@ -74,6 +79,21 @@ final class ShelveOrders {
                 "shelve",
                 ", for " + Durations.print(Duration.ofMillis(order.getForMs())));
         return null;
+    }
+
+    /** A shelving from before an upgrade comes to cover only the alarm that was chosen. */
+    static void narrow(LeaderContext context, Shelving wide) {
+        String detail = Stream.concat(
+                        context.state().alarms().all().stream(), context.state().conditions().all().stream())
+                .filter(alarm -> wide.getId().equals(AlarmIds.text(alarm)))
+                .map(alarm -> AlarmKey.of(alarm).detail())
+                .findFirst()
+                .orElse("");
+        context.log()
+                .record(Fact.newBuilder()
+                        .setAlarmsChanged(AlarmsChanged.newBuilder()
+                                .addShelved(wide.toBuilder().clearUntilSteadyUs())
+                                .addShelved(wide.toBuilder().setDetail(detail))));
     }
 
     static void end(LeaderContext context, Shelving shelving, Acknowledge asker) {

@@ -209,7 +209,7 @@ public final class Firings {
         Set<String> setAside = setAside();
         return alarm -> {
             Trigger trigger = byName.get(alarm.getSubject());
-            return trigger != null ? trigger.causeLasts(alarm.getKind()) : setAside.contains(alarm.getSubject());
+            return trigger != null ? trigger.causeLasts(alarm) : setAside.contains(alarm.getSubject());
         };
     }
 

@@ -58,12 +58,21 @@ final class MatchTimer {
         return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.context.steadyUs() < NEARLY_DUE_US;
     }
 
-    /** Shows the log a match that has yet to fire. Only one with a timer needs a mark. */
+    /** Shows the log a match that has yet to fire. Only one with a timer needs a mark, or one whose next firing must find its alarm. */
     void mark(long beganUs, long sinceUs) {
         LeaderContext context = trigger.context;
         Mark mark = context.state().mark(trigger.id);
         if (trigger.dwellUs() == 0) {
-            clear();
+            if (mark == null || !trigger.alarmCauses.areAny()) {
+                clear();
+            } else if (mark.getFired()) {
+                context.log()
+                        .record(Fact.newBuilder()
+                                .setMarked(Mark.newBuilder()
+                                        .setRule(trigger.id)
+                                        .setMatching(true)
+                                        .setSinceSteadyUs(sinceUs)));
+            }
             return;
         }
         boolean isSame = mark != null && !mark.getFired() && mark.getBeganSteadyUs() == beganUs;

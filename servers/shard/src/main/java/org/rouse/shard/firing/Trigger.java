@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
@@ -35,6 +36,7 @@ import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -65,6 +67,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     final RepeatedTimeGuard repeats;
     final WatchedBags inputs;
     final HeldMatches held;
+    final AlarmCauses alarmCauses;
 
     /** The watched bag that changed last, and a count of all their changes. */
     String changed;
@@ -97,6 +100,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private Loop.@Nullable Timer enabling;
 
     private boolean retired;
+    private boolean awaitsARestore;
 
     Trigger(Firings firings, long id, Rule rule) {
         this.firings = firings;
@@ -117,6 +121,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         loopSense = new LoopSense(rule);
         held = new HeldMatches(context, id, rule);
         inputs = new WatchedBags(this);
+        alarmCauses = new AlarmCauses(context, rule, inputs);
         choice = new ProgramChooser(context, rule, () -> inputs.view(List.of()));
         bags = rule.lines().stream()
                 .map(Line::bag)
@@ -156,9 +161,11 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         }
         Matcher.Solution solution = inputs.match();
 
-        if (restoreWait.holdsBack(solution != null)) {
+        awaitsARestore = restoreWait.holdsBack(solution != null);
+        if (awaitsARestore) {
             return;
         }
+        alarmCauses.follow(solution != null);
         // Only a timer needs to know when a minute that is shown late began.
         boolean isDated = !changed.equals(Names.CLOCK) || dwellUs() > 0;
         MatchTimeline.Sight sight = new MatchTimeline.Sight(
@@ -170,16 +177,15 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         clockTurned = false;
     }
 
-    /** Whether what an alarm of this kind says of the rule is still so, or cannot be told. */
-    final boolean causeLasts(String kind) {
+    /** Whether what the alarm says of the rule is still so, or cannot be told. */
+    final boolean causeLasts(Alarm alarm) {
         Mark mark = context.state().mark(id);
         boolean isUnknown = inputs.isFaulty() || inputs.lackOne();
-        Match current = matches == null ? null : matches.timeline.current();
-        boolean hasCommitted = current != null && history().commitIn(current) != null;
-        return switch (kind) {
+        return switch (alarm.getKind()) {
             case RaisedAlarms.UNWORKABLE -> isUnknown;
             case RaisedAlarms.BLOCKED -> isUnknown || owed != null || (mark != null && !mark.getFired());
-            default -> isUnknown || mark != null || hasCommitted;
+            default ->
+                isUnknown || awaitsARestore || alarmCauses.mayLast(alarm.getText(), mark != null && mark.getFired());
         };
     }
 
@@ -336,6 +342,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         }
         cause.getDecisionBuilder().setRule(rule.name());
         repeats.stamp(cause);
+        cause.setContinuesAlarms(alarmCauses.mayContinue() && context.clusterVersion() >= AlarmKey.DETAILS_VERSION);
         return firings.home.begin(
                 new TransactionSpec(
                         choice.program(pinned),
@@ -352,6 +359,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     final void account(@Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             held.committed();
+            alarmCauses.committed();
             dropOwed();
             if (!taken.isEmpty()) {
                 history().spent(eventsTakenBy(decision));

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
+import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -57,6 +60,9 @@ final class UnloggedBags implements Bags {
 
         int hearingsOfTheLowest;
         final Map<String, Shown> sensors = new LinkedHashMap<>();
+
+        /** The readings that its limits have yet to be told of, by their numbers. */
+        final TreeMap<Long, Sampled> forLimits = new TreeMap<>();
 
         @Nullable
         Entry event;
@@ -162,6 +168,9 @@ final class UnloggedBags implements Bags {
                 .setIncarnation(said.incarnation)
                 .setUpTo(said.heardUpTo)
                 .setIsFed(true);
+        Map<Long, Sampled> inOrder = said.forLimits.headMap(said.heardUpTo, true);
+        noted.addAllForLimits(inOrder.values());
+        inOrder.clear();
         said.sensors.forEach((point, shown) -> {
             HeardInPause.Sensor.Builder sensor =
                     noted.addSensorsBuilder().setPoint(point).setSample(shown.number);
@@ -193,12 +202,29 @@ final class UnloggedBags implements Bags {
             said.event = null;
             onChange.accept(device.getName(), takenUs);
         } else if (point.getRole() == PointSpec.Role.SENSOR) {
+            if (isReading && sample.hasValue()) {
+                keepForLimits(device.getName(), said, sample);
+            }
             Shown before = said.sensors.put(point.getName(), new Shown(sample.getNumber(), entry));
             onChange.accept(device.getName(), takenUs);
             if (before != null && before.number > sample.getNumber()) {
                 said.sensors.put(point.getName(), before);
                 onChange.accept(device.getName(), takenUs);
             }
+        }
+    }
+
+    /** A reading whose age a power cut has lost counts from now. */
+    private void keepForLimits(String device, Said said, Sample sample) {
+        if (context.clusterVersion() >= AlarmKey.DETAILS_VERSION
+                && !context.plan().limitsOn(device).isEmpty()) {
+            said.forLimits.put(
+                    sample.getNumber(),
+                    Sampled.newBuilder()
+                            .setDevice(device)
+                            .setSample(sample.toBuilder().setAgeMs(sample.getAgeMs()))
+                            .setTakenSteadyUs(context.steadyUs() - sample.getAgeMs() * 1000)
+                            .build());
         }
     }
 

@@ -34,8 +34,7 @@ final class BuildingImages {
                     .setLeftUs(order.getUntilSteadyUs() - steadyUs)
                     .setBy(order.getBy());
         }
-        state.alarms.writeTo(oversight);
-        state.shelvedAlarms.writeTo(oversight, steadyUs);
+        AlarmBackups.save(state, oversight, steadyUs);
         state.heldUp.values().forEach(held -> oversight.addHeldUp(shifted(held, -steadyUs)));
         DroppedOutputs.writeTo(state, oversight);
         state.shardBags.entries(state.plan.health()).stream()

@@ -1,6 +1,7 @@
 package org.rouse.shard.state;
 
-import java.math.BigDecimal;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,14 +9,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.LimitSpec;
-import org.rouse.messages.proto.ValueData;
+import org.rouse.messages.proto.Sample;
 import org.rouse.shard.proto.Excursion;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.tuples.Age;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Value;
@@ -30,14 +33,20 @@ import org.rouse.tuples.Value;
  * alarmed --the same--> normal
  * </pre>
  *
- * <p>A sensor that has no reading stays as it was. So does one that has not reported since it last joined, since its bag may have a
- * backup's reading. A reading from a pause has no date, so it starts no delay.
+ * <p>Each {@link LimitSide} goes through this by itself. A sensor that has no reading stays as it was. So does one that has not reported
+ * since it last joined, since its bag may have a backup's reading.
  */
 public final class Excursions {
     public static final String ALARM_KIND = "limit";
 
-    private final Map<String, Excursion> open = new LinkedHashMap<>();
+    /** Before any reading, and so the due time of an excursion that may have lasted for any time. */
+    private static final long UNTIMED_US = Long.MIN_VALUE / 4;
+
+    private final Map<AlarmKey, Excursion> open = new LinkedHashMap<>();
     private final ArrayDeque<Excursion> over = new ArrayDeque<>();
+
+    /** @param isDated false if it may be much newer than {@code takenUs}, so that it starts no delay */
+    private record Reading(Value value, long takenUs, boolean isDated) {}
 
     /** Those that are over come first, and must be raised in this order. */
     public List<Excursion> all() {
@@ -46,10 +55,25 @@ public final class Excursions {
                 : Stream.concat(over.stream(), open.values().stream()).toList();
     }
 
+    /** When the excursion is due on the present leader's clock, as far as that can be told. */
+    public static long dueUs(Excursion excursion, long nowUs) {
+        if (excursion.getDueSteadyUs() < UNTIMED_US / 2) {
+            return nowUs;
+        }
+        long dueUs =
+                excursion.getDueSteadyUs() - (excursion.getMissedUs() == Age.UNBOUNDED ? 0 : excursion.getMissedUs());
+        return excursion.getOver() ? Math.min(nowUs, dueUs) : dueUs;
+    }
+
     /** The fact has just been applied. */
     void follow(ShardState state, Fact fact, ShardState.Listener listener) {
         switch (fact.getKindCase()) {
-            case SAMPLED -> review(state, fact.getSampled().getDevice(), listener);
+            case SAMPLED -> {
+                countOutages(state, fact.getSampled());
+                review(state, fact.getSampled().getDevice(), listener);
+            }
+            case HEARD_IN_PAUSE ->
+                fact.getHeardInPause().getForLimitsList().forEach(heard -> hear(state, heard, listener));
             case RECALLED -> review(state, fact.getRecalled(), listener);
             case INSTALLED, MENDING -> reviewAll(state, listener);
             case RAISED -> raised(fact.getRaised());
@@ -57,12 +81,19 @@ public final class Excursions {
         }
     }
 
+    /** A delay goes by the most that an outage may have lasted. */
+    void noteOutage(Age missed) {
+        open.replaceAll((key, excursion) -> excursion.toBuilder()
+                .setMissedUs(Age.atMost(excursion.getMissedUs()).plus(missed).mostUs())
+                .build());
+    }
+
     void readFrom(StateImage image) {
         for (Excursion excursion : image.getExcursionsList()) {
             if (excursion.getOver()) {
                 over.add(excursion);
             } else {
-                open.put(excursion.getLimit(), excursion);
+                open.put(keyOf(excursion), excursion);
             }
         }
     }
@@ -71,7 +102,7 @@ public final class Excursions {
         if (alarm.getKind().equals(ALARM_KIND) && alarm.getCauseEnded()) {
             over.poll();
         } else if (alarm.getKind().equals(ALARM_KIND)) {
-            open.remove(alarm.getSubject());
+            open.remove(AlarmKey.ofRaised(alarm));
         }
     }
 
@@ -80,7 +111,7 @@ public final class Excursions {
         if (state.epoch.pause() == null) {
             List<LimitSpec> limits = state.plan.source().getLimitsList();
             Set<String> names = limits.stream().map(LimitSpec::getName).collect(Collectors.toSet());
-            open.keySet().retainAll(names);
+            open.keySet().removeIf(key -> !names.contains(key.subject()));
             state.alarms.end(
                     alarm -> alarm.getKind().equals(ALARM_KIND) && !names.contains(alarm.getSubject()), listener);
             limits.forEach(limit -> review(state, limit, listener));
@@ -100,39 +131,117 @@ public final class Excursions {
         }
         DeviceState device = state.device(limit.getDevice());
         boolean isDated = DeviceTupleIds.incarnation(entry.id()) == device.incarnation;
-        if (!isDated && !wasHeardInThePause(device, entry)) {
-            return;
+        if (isDated || wasHeardInThePause(device, entry)) {
+            judge(state, limit, new Reading(entry.tuple().get(1), device.sampledUs, isDated), listener);
         }
-        Value reading = entry.tuple().get(1);
-        long takenUs = device.sampledUs;
-        boolean isNormal = breach(limit, reading, number(limit.getDeadband())) == null;
-        String breach = breach(limit, reading, BigDecimal.ZERO);
-        Alarm alarm = state.alarms.ofLimit(limit.getName());
-        Excursion known = open.get(limit.getName());
+    }
+
+    private void hear(ShardState state, Sampled heard, ShardState.Listener listener) {
+        countOutages(state, heard);
+        Sample sample = heard.getSample();
+        DeviceSpec device = requireNonNull(state.plan.devices().get(heard.getDevice()));
+        Reading reading = new Reading(Protos.value(sample.getValue()), heard.getTakenSteadyUs(), true);
+        state.plan.limitsOn(heard.getDevice()).stream()
+                .filter(limit -> sample.getPoint() < device.getPointsCount()
+                        && limit.getPoint()
+                                .equals(device.getPoints(sample.getPoint()).getName()))
+                .forEach(limit -> judge(state, limit, reading, listener));
+    }
+
+    /** A sample with an age is dated from the present, so the delays that began before an outage are moved to the same scale. */
+    private void countOutages(ShardState state, Sampled sampled) {
+        if (!open.isEmpty() && !sampled.getSample().hasAfterPreviousMs()) {
+            for (LimitSpec limit : state.plan.limitsOn(sampled.getDevice())) {
+                for (LimitSide side : LimitSide.values()) {
+                    open.computeIfPresent(side.keyOf(limit.getName()), (key, known) -> withOutages(known));
+                }
+            }
+        }
+    }
+
+    private static Excursion withOutages(Excursion known) {
+        if (known.getMissedUs() == 0) {
+            return known;
+        }
+        Excursion.Builder moved = known.toBuilder().clearMissedUs();
+        return known.getMissedUs() == Age.UNBOUNDED
+                ? moved.setDueSteadyUs(UNTIMED_US)
+                        .setText(known.getText() + ", before an outage of unknown length")
+                        .build()
+                : moved.setDueSteadyUs(known.getDueSteadyUs() - known.getMissedUs())
+                        .build();
+    }
+
+    private void judge(ShardState state, LimitSpec limit, Reading reading, ShardState.Listener listener) {
+        if (state.factVersion >= AlarmKey.DETAILS_VERSION) {
+            giveSides(state, limit);
+        }
+        for (LimitSide side : LimitSide.allAt(state.factVersion)) {
+            judge(state, limit, side, reading, listener);
+        }
+    }
+
+    private void judge(
+            ShardState state, LimitSpec limit, LimitSide side, Reading reading, ShardState.Listener listener) {
+        AlarmKey key = side.keyOf(limit.getName());
+        String breach = side.breach(limit, reading.value);
+        Alarm alarm = state.alarms.find(key);
+        Excursion known = open.computeIfPresent(key, (same, timed) -> withDelayOf(limit, timed));
         if (alarm != null && !alarm.getCauseEnded()) {
-            open.remove(limit.getName());
-            if (isNormal) {
+            open.remove(key);
+            if (side.isNormal(limit, reading.value)) {
                 state.alarms.end(Set.of(alarm.getId()), listener);
             }
-        } else if (known != null && (takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
-            if (isNormal) {
-                open.remove(limit.getName());
+        } else if (known != null && (reading.takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
+            if (side.isNormal(limit, reading.value)) {
+                open.remove(key);
                 over.add(known.toBuilder().setOver(true).build());
             }
         } else if (breach == null) {
-            open.remove(limit.getName());
-        } else if (isDated || limit.getDelayMs() == 0) {
-            open.put(
-                    limit.getName(),
-                    Excursion.newBuilder()
+            open.remove(key);
+        } else if (reading.isDated || limit.getDelayMs() == 0) {
+            Excursion.Builder next = known != null
+                    ? known.toBuilder()
+                    : Excursion.newBuilder()
                             .setLimit(limit.getName())
-                            .setDueSteadyUs(Math.min(
-                                    known == null ? Long.MAX_VALUE : known.getDueSteadyUs(),
-                                    takenUs + limit.getDelayMs() * 1000))
+                            .setSide(side.detail)
+                            .setDelayMs(side == LimitSide.EITHER ? 0 : limit.getDelayMs())
+                            .setDueSteadyUs(Long.MAX_VALUE);
+            open.put(
+                    key,
+                    next.setDueSteadyUs(Math.min(next.getDueSteadyUs(), reading.takenUs + limit.getDelayMs() * 1000))
                             .setText((limit.getText().isEmpty() ? "" : limit.getText() + ": ") + limit.getPoint()
-                                    + " read " + reading + breach)
+                                    + " read " + reading.value + breach)
                             .build());
         }
+    }
+
+    /** An edit of the delay applies to one that is running. */
+    private static Excursion withDelayOf(LimitSpec limit, Excursion known) {
+        return known.getSide().isEmpty() || known.getDelayMs() == limit.getDelayMs()
+                ? known
+                : known.toBuilder()
+                        .setDelayMs(limit.getDelayMs())
+                        .setDueSteadyUs(known.getDueSteadyUs() + (limit.getDelayMs() - known.getDelayMs()) * 1000)
+                        .build();
+    }
+
+    /** The excursion or alarm that the limit has from before an upgrade goes on under the side that its text names. */
+    private void giveSides(ShardState state, LimitSpec limit) {
+        AlarmKey sideless = LimitSide.EITHER.keyOf(limit.getName());
+        Excursion older = open.remove(sideless);
+        if (older != null) {
+            Excursion sided = older.toBuilder()
+                    .setSide(LimitSide.toldBy(older.getText()).detail)
+                    .setDelayMs(limit.getDelayMs())
+                    .build();
+            open.put(keyOf(sided), sided);
+        }
+        state.alarms.giveSide(sideless);
+    }
+
+    public static AlarmKey keyOf(Excursion excursion) {
+        return new AlarmKey(ALARM_KIND, excursion.getLimit(), excursion.getSide());
     }
 
     private static boolean wasHeardInThePause(DeviceState device, Entry reading) {
@@ -140,25 +249,5 @@ public final class Excursions {
                 && device.beforeResume.getSensorsList().stream()
                         .anyMatch(sensor ->
                                 Protos.tuple(sensor.getReading().getTuple()).equals(reading.tuple()));
-    }
-
-    /** How the reading passes the limits, drawn in by the margin, as the end of a sentence; or null if it does not. */
-    private static @Nullable String breach(LimitSpec limit, Value reading, BigDecimal margin) {
-        if (limit.hasEqualTo()) {
-            return reading.equals(Protos.value(limit.getEqualTo())) ? "" : null;
-        }
-        if (!(reading instanceof Value.Decimal decimal)) {
-            return null;
-        }
-        if (limit.hasAbove() && decimal.number().add(margin).compareTo(number(limit.getAbove())) > 0) {
-            return ", above " + Protos.value(limit.getAbove());
-        }
-        return limit.hasBelow() && decimal.number().subtract(margin).compareTo(number(limit.getBelow())) < 0
-                ? ", below " + Protos.value(limit.getBelow())
-                : null;
-    }
-
-    private static BigDecimal number(ValueData value) {
-        return ((Value.Decimal) Protos.value(value)).number();
     }
 }

@@ -47,7 +47,8 @@ public final class HeardBags {
 
     void hear(HeardInPause heard) {
         List<HeardInPause.Sensor> before = sensors(heard.getDevice());
-        state.device(heard.getDevice()).heardInPause = heard;
+        state.device(heard.getDevice()).heardInPause =
+                heard.toBuilder().clearForLimits().build();
         if (!before.equals(sensors(heard.getDevice()))) {
             unfed.add(heard.getDevice());
         }

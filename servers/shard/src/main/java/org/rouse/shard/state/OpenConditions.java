@@ -3,8 +3,11 @@ package org.rouse.shard.state;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Acknowledgement;
@@ -14,7 +17,6 @@ import org.rouse.shard.proto.StateImage;
 
 /**
  * The alarms that clear by themselves, oldest first. An acknowledgement only marks one, and a cause that returns is a new alarm.
- * A backup leaves them out, since the restored building looks at its plant afresh.
  */
 public final class OpenConditions {
     private final Map<Long, Alarm> open = new LinkedHashMap<>();
@@ -59,12 +61,30 @@ public final class OpenConditions {
                 open.put(lastId, noticed.toBuilder().setConditionId(lastId).build());
                 observer.changed(null, open.get(lastId));
             } else {
-                open.computeIfPresent(noticed.getConditionId(), (id, known) -> known.toBuilder()
-                        .setText(noticed.getText())
-                        .build());
+                open.computeIfPresent(noticed.getConditionId(), (id, known) -> reworded(known, noticed));
             }
         }
         changes++;
+    }
+
+    private static Alarm reworded(Alarm known, Alarm noticed) {
+        Alarm.Builder alarm = known.toBuilder().setText(noticed.getText());
+        return (noticed.hasDetail() ? alarm.setDetail(noticed.getDetail()) : alarm).build();
+    }
+
+    /** Those that are open stay as they are. One from the backup keeps its id, unless this shard has given that out. */
+    void restore(List<Alarm> saved) {
+        Set<AlarmKey> own = open.values().stream().map(AlarmKey::ofCondition).collect(Collectors.toSet());
+        long givenOut = lastId;
+        saved.forEach(alarm -> startAbove(alarm.getConditionId()));
+        for (Alarm alarm : saved) {
+            if (!own.contains(AlarmKey.ofCondition(alarm))) {
+                long id = alarm.getConditionId() > givenOut ? alarm.getConditionId() : ++lastId;
+                open.put(id, alarm.toBuilder().setConditionId(id).build());
+                observer.changed(null, open.get(id));
+                changes++;
+            }
+        }
     }
 
     void acknowledge(Acknowledge order) {

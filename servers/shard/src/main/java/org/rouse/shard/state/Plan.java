@@ -154,7 +154,7 @@ public final class Plan {
         return health;
     }
 
-    List<LimitSpec> limitsOn(String device) {
+    public List<LimitSpec> limitsOn(String device) {
         return limits.getOrDefault(device, List.of());
     }
 

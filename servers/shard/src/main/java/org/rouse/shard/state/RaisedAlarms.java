@@ -13,7 +13,6 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AlarmOrBuilder;
-import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.AlarmText;
@@ -51,17 +50,13 @@ public final class RaisedAlarms {
 
     private static final Set<String> LASTING_KINDS = Set.of(KIND, BLOCKED, UNWORKABLE, Excursions.ALARM_KIND);
     private static final int MOST = 2_000;
-    private static final Cause OVERFLOW =
-            new Cause(KIND, Names.ALARMS, "more alarms were raised than can be kept; the history has them all");
+    private static final Alarm OVERFLOW = Alarm.newBuilder()
+            .setKind(KIND)
+            .setSubject(Names.ALARMS)
+            .setText("more alarms were raised than can be kept; the history has them all")
+            .build();
 
-    /** A limit has one alarm, whichever reading its text tells of. */
-    private record Cause(String kind, String subject, String text) {
-        Cause {
-            text = kind.equals(Excursions.ALARM_KIND) ? "" : text;
-        }
-    }
-
-    private final Map<Cause, Alarm> open = new LinkedHashMap<>();
+    private final Map<AlarmKey, Alarm> open = new LinkedHashMap<>();
     private long lastId;
     private long changes;
     private AlarmObserver observer = (before, after) -> {};
@@ -92,8 +87,34 @@ public final class RaisedAlarms {
     }
 
     @Nullable
-    Alarm ofLimit(String name) {
-        return open.get(new Cause(Excursions.ALARM_KIND, name, ""));
+    Alarm find(AlarmKey key) {
+        return open.get(key);
+    }
+
+    /** For a limit's alarm from before cluster version 5. It stays the same alarm, so no observer hears of this. */
+    void giveSide(AlarmKey sideless) {
+        Alarm older = open.remove(sideless);
+        if (older != null) {
+            open.put(AlarmKey.ofRaised(withSide(older)), withSide(older));
+            changes++;
+        }
+    }
+
+    /** An alarm that is about to open must find the one that it repeats, though either may be from before an upgrade. */
+    private Alarm inThisVersion(Alarm alarm, int factVersion) {
+        if (factVersion < AlarmKey.DETAILS_VERSION) {
+            return alarm;
+        }
+        giveSide(LimitSide.EITHER.keyOf(alarm.getSubject()));
+        return withSide(alarm);
+    }
+
+    static Alarm withSide(Alarm alarm) {
+        return alarm.getKind().equals(Excursions.ALARM_KIND) && !alarm.hasDetail()
+                ? alarm.toBuilder()
+                        .setDetail(LimitSide.toldBy(alarm.getText()).detail)
+                        .build()
+                : alarm;
     }
 
     void escalate(Alarm order) {
@@ -103,12 +124,16 @@ public final class RaisedAlarms {
         }
     }
 
-    /** A rule has one match at a time, so what a firing raises takes over the cause from what its earlier firings did. */
+    /**
+     * A firing ends only the alarm that an earlier match raised in the same words. It proves nothing about another room's, whose cause the leader
+     * looks at. Cluster version 4 ended them all.
+     */
     void raise(Decided decided, int factVersion, ShardState.Listener listener) {
         Decision commit = decided.getDecision();
         String subject = commit.hasRule() ? commit.getRule() : commit.getKey();
         boolean isOfAMatch = decided.getMark().getMatching();
         List<Long> raised = new ArrayList<>(0);
+        List<Tuple> told = new ArrayList<>(0);
         for (Op op : commit.getOpsList()) {
             if (op.getBag().equals(Names.ALARMS)) {
                 Alarm.Builder alarm = Alarm.newBuilder()
@@ -119,7 +144,9 @@ public final class RaisedAlarms {
                         .setCauseEnded(!isOfAMatch)
                         .setMatchSteadyUs(decided.getMark().getSinceSteadyUs());
                 if (isOfAMatch && factVersion >= LIVES_VERSION) {
-                    joinEarlierFiring(alarm, Protos.tuple(op.getEntry().getTuple()), commit, raised);
+                    Tuple values = Protos.tuple(op.getEntry().getTuple());
+                    told.add(values);
+                    joinEarlierFiring(alarm, values, decided, raised);
                 }
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
@@ -128,19 +155,22 @@ public final class RaisedAlarms {
             end(
                     alarm -> alarm.getKind().equals(KIND)
                             && alarm.getSubject().equals(subject)
-                            && !raised.contains(alarm.getId()),
+                            && !raised.contains(alarm.getId())
+                            && (factVersion < AlarmKey.DETAILS_VERSION
+                                    || told.stream()
+                                            .anyMatch(values -> AlarmText.fitsButForNumbers(values, alarm.getText()))),
                     listener);
         }
     }
 
     /** A new reading in one match adds to its alarm. Other words, such as another device's name, tell of another cause. */
-    private void joinEarlierFiring(Alarm.Builder alarm, Tuple values, Decision commit, List<Long> taken) {
-        List<String> texts = commit.getOpsList().stream()
+    private void joinEarlierFiring(Alarm.Builder alarm, Tuple values, Decided decided, List<Long> taken) {
+        List<String> texts = decided.getDecision().getOpsList().stream()
                 .filter(op -> op.getBag().equals(Names.ALARMS))
                 .map(RaisedAlarms::textOf)
                 .toList();
         List<Alarm> ofTheMatch = open.values().stream()
-                .filter(known -> known.getMatchSteadyUs() == alarm.getMatchSteadyUs()
+                .filter(known -> (decided.getContinuesAlarms() || known.getMatchSteadyUs() == alarm.getMatchSteadyUs())
                         && known.getKind().equals(KIND)
                         && known.getSubject().equals(alarm.getSubject())
                         && lasts(known))
@@ -159,8 +189,13 @@ public final class RaisedAlarms {
     }
 
     /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. Gives its id. */
-    long raise(Alarm alarm, int factVersion) {
+    long raise(Alarm given, int factVersion) {
+        Alarm alarm = inThisVersion(given, factVersion);
         return count(alarm, (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST, factVersion);
+    }
+
+    long lastId() {
+        return lastId;
     }
 
     void startAbove(long id) {
@@ -197,12 +232,12 @@ public final class RaisedAlarms {
     }
 
     private void put(Alarm alarm) {
-        observer.changed(open.put(causeOf(alarm), alarm), alarm);
+        observer.changed(open.put(AlarmKey.ofRaised(alarm), alarm), alarm);
         changes++;
     }
 
     private void close(Alarm alarm, ShardState.Listener listener) {
-        observer.changed(open.remove(causeOf(alarm)), null);
+        observer.changed(open.remove(AlarmKey.ofRaised(alarm)), null);
         changes++;
         listener.alarmClosed(alarm);
     }
@@ -216,68 +251,45 @@ public final class RaisedAlarms {
         lastId = image.getAlarmsRaised();
     }
 
-    void writeTo(BuildingImage.Oversight.Builder backup) {
-        backup.setAlarmsRaised(lastId);
-        for (Alarm alarm : open.values()) {
-            BuildingImage.Raised.Builder saved = backup.addAlarmsBuilder()
-                    .setKind(alarm.getKind())
-                    .setSubject(alarm.getSubject())
-                    .setText(alarm.getText())
-                    .setSinceUs(alarm.getSinceUs())
-                    .setId(alarm.getId())
-                    .setCount(alarm.getCount())
-                    .setCauseEnded(alarm.getCauseEnded())
-                    .setLatestText(alarm.getLatestText())
-                    .setEscalatedTo(alarm.getEscalatedTo());
-            if (alarm.hasAcknowledged()) {
-                saved.setAcknowledgedBy(alarm.getAcknowledged().getBy())
-                        .setAcknowledgedUs(alarm.getAcknowledged().getAtUs());
-            }
-        }
-    }
-
     /** Those that are open stay so. One from the backup keeps its id, unless this shard has given that out. */
-    void restore(BuildingImage.Oversight backup) {
+    void restore(List<Alarm> saved, long savedLastId, int factVersion) {
         long givenOut = lastId;
-        lastId = Math.max(lastId, backup.getAlarmsRaised());
-        for (BuildingImage.Raised saved : backup.getAlarmsList()) {
-            if (open.containsKey(new Cause(saved.getKind(), saved.getSubject(), saved.getText()))) {
-                continue;
+        lastId = Math.max(lastId, savedLastId);
+        for (Alarm each : saved) {
+            Alarm alarm = inThisVersion(each, factVersion);
+            if (!open.containsKey(AlarmKey.ofRaised(alarm))) {
+                put(alarm.toBuilder()
+                        .setId(alarm.getId() > givenOut ? alarm.getId() : ++lastId)
+                        .build());
             }
-            Alarm.Builder alarm = Alarm.newBuilder()
-                    .setKind(saved.getKind())
-                    .setSubject(saved.getSubject())
-                    .setText(saved.getText())
-                    .setSinceUs(saved.getSinceUs())
-                    .setId(saved.getId() > givenOut ? saved.getId() : ++lastId)
-                    .setCount(saved.getCount())
-                    .setCauseEnded(saved.getCauseEnded())
-                    .setLatestText(saved.getLatestText())
-                    .setEscalatedTo(saved.getEscalatedTo());
-            if (saved.hasAcknowledgedBy()) {
-                alarm.getAcknowledgedBuilder().setBy(saved.getAcknowledgedBy()).setAtUs(saved.getAcknowledgedUs());
-            }
-            put(alarm.build());
         }
     }
 
-    private static Cause causeOf(Alarm alarm) {
-        return new Cause(alarm.getKind(), alarm.getSubject(), alarm.getText());
+    /** A restore dates each match that has fired from this time. */
+    void redateMatches(long steadyUs) {
+        open.replaceAll((key, alarm) -> alarm.getKind().equals(KIND) && lasts(alarm)
+                ? alarm.toBuilder().setMatchSteadyUs(steadyUs).build()
+                : alarm);
     }
 
     private long count(Alarm given, int room, int factVersion) {
-        boolean fits =
-                given.getKind().equals(Excursions.ALARM_KIND) || open.size() < room || open.containsKey(causeOf(given));
-        Cause cause = fits ? causeOf(given) : OVERFLOW;
-        Alarm known = open.get(cause);
+        boolean fits = given.getKind().equals(Excursions.ALARM_KIND)
+                || open.size() < room
+                || open.containsKey(AlarmKey.ofRaised(given));
+        Alarm cause = fits ? given : OVERFLOW;
+        Alarm known = open.get(AlarmKey.ofRaised(cause));
         Alarm.Builder alarm = known != null
                 ? known.toBuilder()
                 : Alarm.newBuilder()
-                        .setKind(cause.kind)
+                        .setKind(cause.getKind())
                         .setId(++lastId)
-                        .setSubject(cause.subject)
-                        .setText(cause.text)
-                        .setSinceUs(given.getSinceUs());
+                        .setSubject(cause.getSubject())
+                        .setText(cause.getText())
+                        .setSinceUs(given.getSinceUs())
+                        .setUnacknowledgedUs(cause.getUnacknowledgedUs());
+        if (cause.hasDetail()) {
+            alarm.setDetail(cause.getDetail());
+        }
         if (factVersion >= LIVES_VERSION) {
             if (known == null || !lasts(known) || !isOfTheSameCause(given, alarm)) {
                 alarm.setRaisedUs(given.getSinceUs());

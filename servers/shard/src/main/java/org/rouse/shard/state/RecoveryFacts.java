@@ -218,8 +218,7 @@ final class RecoveryFacts {
             UnitCounters.restore(state, image.getOversight().getHighestIncarnation());
         }
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
-        state.alarms.restore(image.getOversight());
-        state.shelvedAlarms.restore(image.getOversight(), steadyUs);
+        AlarmBackups.restore(state, image.getOversight(), steadyUs);
         ClockFacts.restore(state, image.getOversight().getShownMinute());
         // A rest that the shard has of its own follows a firing that the plant has seen.
         image.getOversight().getRestingList().stream()

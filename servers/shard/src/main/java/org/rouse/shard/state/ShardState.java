@@ -102,24 +102,7 @@ public final class ShardState {
         switch (fact.getKindCase()) {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
-                DeviceFacts.noteOutage(this, fact.getTookOver());
-                if (fact.getTookOver().getAfterOutage()) {
-                    StageTimings.noteOutage(this);
-                    heldUp.replaceAll((rule, held) -> held.toBuilder()
-                            .setCrossedOutage(held.hasSinceSteadyUs())
-                            .build());
-                    if (format >= 4) {
-                        pasts.noteOutage();
-                    } else {
-                        pasts.forgetAll();
-                    }
-                    marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
-                            ? mark.toBuilder().clearFiredSteadyUs().build()
-                            : mark.toBuilder()
-                                    .clearFiredSteadyUs()
-                                    .setCrossedOutage(true)
-                                    .build());
-                }
+                Outages.follow(this, fact.getTookOver());
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan), fact.getRenamesHealth());
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());

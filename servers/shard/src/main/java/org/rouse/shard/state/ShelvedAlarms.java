@@ -3,23 +3,35 @@ package org.rouse.shard.state;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Shelving;
+import org.rouse.tuples.Age;
 
-/** The alarms that people have shelved. A shelving belongs to a kind and a subject, so an alarm that chatters stays shelved under each new id. */
+/** The alarms that people have shelved. A shelving belongs to an {@link AlarmKey}, so an alarm that chatters stays shelved under each new id. */
 public final class ShelvedAlarms {
-    private final Map<List<String>, Shelving> all = new LinkedHashMap<>();
+    /** Stands for the detail of a shelving from before cluster version 5. No alarm's text has a line's end. */
+    private static final String ANY_DETAIL = "\n";
+
+    private final Map<AlarmKey, Shelving> all = new LinkedHashMap<>();
 
     public Collection<Shelving> all() {
         return Collections.unmodifiableCollection(all.values());
     }
 
     public @Nullable Shelving of(Alarm alarm) {
-        return all.isEmpty() ? null : all.get(List.of(alarm.getKind(), alarm.getSubject()));
+        return all.isEmpty()
+                ? null
+                : all.getOrDefault(
+                        AlarmKey.of(alarm), all.get(new AlarmKey(alarm.getKind(), alarm.getSubject(), ANY_DETAIL)));
+    }
+
+    /** A shelving goes by the most that an outage may have lasted, so that in doubt the alarm calls. */
+    void noteOutage(Age missed) {
+        all.replaceAll(
+                (key, shelving) -> shifted(shelving, -Math.min(missed.mostUs(), shelving.getUntilSteadyUs() - 1)));
     }
 
     void follow(Shelving order) {
@@ -43,7 +55,8 @@ public final class ShelvedAlarms {
                 .build();
     }
 
-    private static List<String> key(Shelving shelving) {
-        return List.of(shelving.getKind(), shelving.getSubject());
+    private static AlarmKey key(Shelving shelving) {
+        return new AlarmKey(
+                shelving.getKind(), shelving.getSubject(), shelving.hasDetail() ? shelving.getDetail() : ANY_DETAIL);
     }
 }

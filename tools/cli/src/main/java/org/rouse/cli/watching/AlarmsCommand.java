@@ -8,10 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -111,29 +109,31 @@ public final class AlarmsCommand implements Callable<Integer> {
         if (url != null) {
             forward(
                     cluster.serviceClient().withPatience(CLUSTER_PATIENCE),
-                    new Webhook(new WebhookReceiver(
-                            url,
-                            headers == null
-                                    ? List.of()
-                                    : new String(Files.readAllBytes(headers), UTF_8)
-                                            .lines()
-                                            .toList(),
-                            WEBHOOK_PATIENCE)));
+                    new Webhook(
+                            new WebhookReceiver(
+                                    url,
+                                    headers == null
+                                            ? List.of()
+                                            : new String(Files.readAllBytes(headers), UTF_8)
+                                                    .lines()
+                                                    .toList(),
+                                    WEBHOOK_PATIENCE),
+                            this::isRouted));
         }
         Status status = client.status();
         if (!strangeRoute(status).isEmpty()) {
             throw Exit.badInput(strangeRoute(status));
         }
-        AlarmListing listing =
-                AlarmListing.of(routed(new AlarmWatch().read(status)).values(), status);
+        AlarmListing listing = AlarmListing.of(
+                new AlarmWatch()
+                        .read(status).values().stream().filter(this::isRouted).toList(),
+                status);
         output.result(listing, listing::text);
         return Exit.FINE;
     }
 
-    private Map<String, OpenAlarm> routed(Map<String, OpenAlarm> all) {
-        Map<String, OpenAlarm> routed = new LinkedHashMap<>(all);
-        routed.values().removeIf(alarm -> !routes.isEmpty() && routes.stream().noneMatch(alarm::takes));
-        return routed;
+    private boolean isRouted(OpenAlarm alarm) {
+        return routes.isEmpty() || routes.stream().anyMatch(alarm::takes);
     }
 
     /** A misspelt route would get no alarm. Empty if all are known, or if a building has not named its routes. */
@@ -205,7 +205,7 @@ public final class AlarmsCommand implements Callable<Integer> {
         Instant asked = Instant.now();
         try {
             Status status = client.status();
-            webhook.saw(routed(watch.read(status)));
+            webhook.saw(watch.read(status));
             return strangeRoute(status);
         } catch (NoAnswerException | RejectedException failure) {
             String why = "the alarms cannot be read: " + failure.getMessage();

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Output;
@@ -16,6 +17,8 @@ import org.rouse.client.OpenAlarm;
 /**
  * Tells a URL of each alarm as it opens, escalates, is acknowledged or shelved, returns to normal and clears. What the URL has not accepted is sent again at the next look, even
  * if the alarm has cleared by then. One thread may look while another posts.
+ *
+ * <p>It sees every alarm, and calls only for those of its routes. One that it has told of is followed until it closes, wherever that is routed by then.
  */
 final class Webhook {
     private static final int MOST_OWED = 10_000;
@@ -23,6 +26,7 @@ final class Webhook {
     private static final String CLUSTER = "cluster";
 
     private final WebhookReceiver receiver;
+    private final Predicate<OpenAlarm> isRouted;
     private final Map<String, OpenAlarm> owed = new LinkedHashMap<>();
     private Map<String, OpenAlarm> open = Map.of();
     private final Map<String, OpenAlarm> told = new LinkedHashMap<>();
@@ -50,8 +54,9 @@ final class Webhook {
         }
     }
 
-    Webhook(WebhookReceiver receiver) {
+    Webhook(WebhookReceiver receiver, Predicate<OpenAlarm> isRouted) {
         this.receiver = receiver;
+        this.isRouted = isRouted;
     }
 
     synchronized void saw(Map<String, OpenAlarm> seen) {
@@ -144,7 +149,7 @@ final class Webhook {
     private void follow(Map<String, OpenAlarm> now) {
         open = now;
         now.forEach((key, alarm) -> {
-            if (alarm.shelved() != null) {
+            if (alarm.shelved() != null || !isRouted.test(alarm)) {
                 owed.remove(key);
             } else if (isNews(key, alarm) && (owed.size() < MOST_OWED || owed.containsKey(key))) {
                 owed.put(key, alarm);
@@ -154,34 +159,40 @@ final class Webhook {
 
     private boolean isNews(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
-        return hasOpened(key, alarm) || (known != null && !known.state().equals(alarm.state()));
+        return hasOpened(key, alarm)
+                || (known != null
+                        && !known.state().equals(alarm.state())
+                        && !alarm.state().equals("active"));
     }
 
-    /**
-     * An alarm that is raised again has a higher count, and a condition that has returned a new id. A forced recovery may give an id to
-     * another alarm.
-     */
+    /** An alarm that is raised again has a higher count. A forced recovery may give an id to another alarm. */
     private boolean hasOpened(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
         if (alarm.shelved() != null) {
             return false;
         }
-        if (known == null || mayThinkCleared.contains(key) || callsAgain(known, alarm)) {
+        // A receiver that may take the cause for ended is put right, even if the alarm has left its route.
+        if (mayThinkCleared.contains(key) || (known != null && alarm.active() && !known.active())) {
             return true;
         }
-        return alarm.clearsItself()
-                ? known.id() != null
-                        && known.building().equals(alarm.building())
-                        && !known.id().equals(alarm.id())
-                : (isRaisedAgain(known, alarm) && !(known.acknowledged() && alarm.acknowledged()))
-                        || !known.subject().equals(alarm.subject())
-                        || !known.text().equals(alarm.text());
+        if (!isRouted.test(alarm)) {
+            return false;
+        }
+        if (known == null
+                || !isRouted.test(known)
+                || callsAgain(known, alarm)
+                || !known.kind().equals(alarm.kind())
+                || !known.subject().equals(alarm.subject())) {
+            return true;
+        }
+        return !alarm.clearsItself()
+                && ((isRaisedAgain(known, alarm) && !(known.acknowledged() && alarm.acknowledged()))
+                        || !known.text().equals(alarm.text()));
     }
 
     private static boolean callsAgain(OpenAlarm known, OpenAlarm alarm) {
         return known.shelved() != null
                 || (known.acknowledged() && !alarm.acknowledged())
-                || (alarm.active() && !known.active())
                 || (alarm.escalatedTo() != null && known.escalatedTo() == null);
     }
 

@@ -35,6 +35,7 @@ class WebhookTest {
     private volatile boolean stalls;
     private volatile Predicate<String> refuses = body -> false;
     private volatile Runnable whileAnswering = () -> {};
+    private volatile String route = "";
     private volatile Webhook webhook;
 
     WebhookTest() throws IOException {
@@ -244,9 +245,40 @@ class WebhookTest {
                 warm(3, "t2", true, "on-call", null))) {
             tell(Map.of("b1:1", alarm));
         }
-        assertThat(bodies)
-                .extracting(body -> body.replaceAll(".*\"(\\w+)\":\\[\\{.*", "$1"))
-                .containsExactly("opened", "opened", "returned", "shelved", "opened");
+        assertThat(lists()).containsExactly("opened", "opened", "returned", "shelved", "opened");
+    }
+
+    @Test
+    void anAlarmThatLeavesTheRouteIsNotClearedUntilItClosesAndCallsAgainOnlyWhenItIsBack() throws Exception {
+        route = "on-call";
+        for (OpenAlarm alarm : List.of(
+                warm(1, "t1", true, null, null),
+                warm(1, "t1", true, "on-call", null),
+                warm(2, "t2", true, null, null),
+                warm(2, "t2", true, "on-call", null),
+                warm(2, "t2", false, null, null))) {
+            tell(Map.of("b1:1", alarm));
+        }
+        tell(Map.of());
+
+        assertThat(lists()).containsExactly("opened", "opened", "returned", "cleared");
+    }
+
+    @Test
+    void anotherRoutesAlarmIsNeverPosted() throws Exception {
+        route = "on-call";
+        tell(Map.of("b1:1", warm(1, "t1", true, null, null)));
+        tell(Map.of("b1:1", warm(1, "t1", false, null, null)));
+        tell(Map.of());
+
+        assertThat(bodies).isEmpty();
+    }
+
+    /** The list that each post has an alarm in. */
+    private List<String> lists() {
+        return bodies.stream()
+                .map(body -> body.replaceAll(".*\"(\\w+)\":\\[\\{.*", "$1"))
+                .toList();
     }
 
     private static OpenAlarm warm(
@@ -279,7 +311,8 @@ class WebhookTest {
 
     private Webhook webhook(Duration patience) {
         return new Webhook(
-                new WebhookReceiver("http://127.0.0.1:" + server.getAddress().getPort() + "/", patience));
+                new WebhookReceiver("http://127.0.0.1:" + server.getAddress().getPort() + "/", patience),
+                alarm -> route.isEmpty() || alarm.takes(route));
     }
 
     private void tell(Map<String, OpenAlarm> seen) throws IOException, InterruptedException {

@@ -1,0 +1,186 @@
+package org.rouse.shard.firing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.rules.Aggregate;
+import org.rouse.rules.AlarmText;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Alternatives;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.HealthFacts;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * Judges the causes of the alarms that one rule's {@code alarm} lines have raised. A cause is present while the rule's {@code when} can be met with
+ * the names that its text gives, whether or not the rule may fire. It is unknown while that fails only for want of a reading on which it rested.
+ * Neither depends on which leader saw the firing.
+ */
+final class AlarmCauses {
+    private final LeaderContext context;
+    private final List<Line> when;
+    private final List<Line> alarmLines;
+    private final WatchedBags inputs;
+
+    /** The devices on whose readings the match rested when it last stood. Null until this leader has seen it stand or end. */
+    private @Nullable Set<String> witnesses;
+
+    private boolean hasLostSight = true;
+
+    AlarmCauses(LeaderContext context, Rule rule, WatchedBags inputs) {
+        this.context = context;
+        this.inputs = inputs;
+        when = rule.when();
+        alarmLines = when.stream().anyMatch(line -> line.is(Line.Verb.GET))
+                ? List.of()
+                : rule.lines().stream()
+                        .filter(line -> Names.ALARMS.equals(line.bag()))
+                        .toList();
+    }
+
+    boolean areAny() {
+        return !alarmLines.isEmpty();
+    }
+
+    /** Call it at each review. */
+    void follow(boolean matches) {
+        if (!areAny()) {
+            return;
+        }
+        if (matches) {
+            witnesses = presentWitnesses();
+        } else if (inputs.isFaulty() || (!Set.of().equals(witnesses) && mayHold(inputs.view(List.of())))) {
+            hasLostSight |= !Set.of().equals(witnesses);
+        } else {
+            witnesses = Set.of();
+            hasLostSight = false;
+        }
+    }
+
+    void committed() {
+        hasLostSight = false;
+    }
+
+    /** Whether a match that seems new may be the one that raised the open alarms, since nobody saw that end. */
+    boolean mayContinue() {
+        return areAny() && hasLostSight;
+    }
+
+    /** False only if the cause is absent. */
+    boolean mayLast(String text, boolean hasFired) {
+        List<Line> authors = alarmLines.stream()
+                .filter(line -> AlarmText.mayComeFrom(line.expressions(), text))
+                .toList();
+        Bags bags = inputs.view(List.of());
+        // An edit has changed the words, and the old ones stand until the new have been raised.
+        return authors.isEmpty()
+                ? areAny() && !hasFired && mayHold(bags)
+                : authors.stream().anyMatch(line -> mayHold(namedIn(text, line, bags)));
+    }
+
+    /** The bags without the tuples that would give the line other words. */
+    private Bags namedIn(String text, Line alarmLine, Bags all) {
+        Set<String> told = new HashSet<>();
+        alarmLine.expressions().stream()
+                .filter(Expression.Variable.class::isInstance)
+                .forEach(variable -> told.addAll(variable.variables()));
+        return told.isEmpty()
+                ? all
+                : (bag, pattern) -> StreamSupport.stream(
+                                Spliterators.spliteratorUnknownSize(all.find(bag, pattern), Spliterator.ORDERED), false)
+                        .filter(entry -> when.stream()
+                                .anyMatch(line -> line instanceof Line.Seek seek
+                                        && seek.bag().equals(bag)
+                                        && agrees(seek, entry.tuple(), told, text)))
+                        .iterator();
+    }
+
+    private static boolean agrees(Line.Seek line, Tuple tuple, Set<String> told, String text) {
+        if (!patternOf(line).fits(tuple)) {
+            return false;
+        }
+        for (int index = 0; index < tuple.size(); index++) {
+            if (told.contains(line.fields().get(index).variable()) && !AlarmText.mayTellOf(tuple.get(index), text)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether the lines are met, if each that has lost its reading is taken to be. */
+    private boolean mayHold(Bags bags) {
+        List<Line> lines = new ArrayList<>();
+        Set<String> unbound = new HashSet<>();
+        for (List<Line> group : Alternatives.groups(when)) {
+            Line first = group.get(0);
+            boolean binds = first instanceof Line.Seek seek && seek.verb().binds();
+            if (group.stream().anyMatch(line -> line instanceof Line.Seek seek && isBlind(seek))) {
+                unbound.addAll(binds ? first.variables() : Set.of());
+            } else if (binds || Collections.disjoint(first.variables(), unbound)) {
+                lines.addAll(group);
+            }
+        }
+        return !(Matcher.solve(lines, Map.of(), bags) instanceof Matcher.Unmet);
+    }
+
+    private boolean isBlind(Line.Seek line) {
+        if (context.plan().derivations().get(line.bag()) instanceof Aggregate aggregate) {
+            return aggregate.devices().stream().anyMatch(device -> isWitness(device) && isLeftOut(device));
+        }
+        DeviceSpec device = context.plan().devices().get(line.bag());
+        return device != null
+                && !device.getOutOfService()
+                && isWitness(line.bag())
+                && context.state().device(line.bag()).unreadable(device).stream()
+                        .anyMatch(point -> line.fields().get(0).condition().accepts(Value.of(point)));
+    }
+
+    private boolean isWitness(String device) {
+        return witnesses == null || witnesses.contains(device);
+    }
+
+    private boolean isLeftOut(String device) {
+        Fitness fitness = HealthFacts.shown(context.state(), device);
+        return fitness == null || (!fitness.isTrusted() && fitness != Fitness.OUT_OF_SERVICE);
+    }
+
+    /** An aggregate lags behind its devices' health, so one that it has counted in this match stays a witness. */
+    private Set<String> presentWitnesses() {
+        Set<String> devices = new HashSet<>();
+        Bags bags = inputs.view(List.of());
+        for (Line line : when) {
+            if (!(line instanceof Line.Seek seek)) {
+                continue;
+            }
+            if (context.plan().derivations().get(seek.bag()) instanceof Aggregate aggregate) {
+                aggregate.devices().stream()
+                        .filter(device -> (witnesses != null && witnesses.contains(device)) || !isLeftOut(device))
+                        .forEach(devices::add);
+            } else if (context.plan().devices().containsKey(seek.bag())
+                    && (bags.find(seek.bag(), patternOf(seek)).hasNext() || (witnesses != null && isBlind(seek)))) {
+                devices.add(seek.bag());
+            }
+        }
+        return devices;
+    }
+
+    private static Pattern patternOf(Line.Seek line) {
+        return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+    }
+}

@@ -1,0 +1,42 @@
+package org.rouse.shard.state;
+
+import org.rouse.shard.proto.TookOver;
+import org.rouse.tuples.Age;
+
+/**
+ * Tells every timer of a time that the steady clock has missed, as when all coordinators were down.
+ *
+ * <p>Nothing proves its length, so what moves plant by itself takes that as unknown. What people have set by the calendar, and what only calls
+ * them, goes by the date, unless that has gone back.
+ */
+final class Outages {
+    private Outages() {}
+
+    static void follow(ShardState state, TookOver tookOver) {
+        DeviceFacts.noteOutage(state, tookOver);
+        if (!tookOver.getAfterOutage()) {
+            return;
+        }
+        StageTimings.noteOutage(state);
+        tellRules(state);
+        if (state.factVersion >= 5) {
+            Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
+            state.excursions.noteOutage(missed);
+            state.shelvedAlarms.noteOutage(missed);
+            state.notes.noteOutage(missed);
+        }
+    }
+
+    private static void tellRules(ShardState state) {
+        state.heldUp.replaceAll((rule, held) ->
+                held.toBuilder().setCrossedOutage(held.hasSinceSteadyUs()).build());
+        if (state.factVersion >= 4) {
+            state.pasts.noteOutage();
+        } else {
+            state.pasts.forgetAll();
+        }
+        state.marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
+                ? mark.toBuilder().clearFiredSteadyUs().build()
+                : mark.toBuilder().clearFiredSteadyUs().setCrossedOutage(true).build());
+    }
+}

@@ -1,0 +1,155 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Shelve;
+
+/** Each alarm of a rule has a cause of its own, which no other alarm, shelving or leader ends or hides. */
+class AlarmCauseTest {
+    private static final String ROOMS =
+            "rule hot; when; rd a/store (?room, > 30); do; alarm \"too hot in\", ?room; end";
+    private static final String CALLS = "rule call; when; get a/store (?room); do; alarm \"call from\", ?room; end";
+
+    private TestCampus campus = new TestCampus(1_800_000_000_000_000L);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "failover", "edit"})
+    void aRoomsAlarmLastsUntilThatRoomCoolsThoughItsRuleFiresForAnother(String meanwhile) {
+        install(ROOMS);
+        submit("put a/store (\"room 1\", 35)");
+        acknowledge(1);
+        submit("put a/store (\"room 12\", 33)");
+        submit("set a/store (\"room 1\", 40)");
+        if (meanwhile.equals("failover")) {
+            campus.log("a").electAFollower();
+        } else if (meanwhile.equals("edit")) {
+            install(ROOMS.replace("30", "31"));
+        }
+        campus.pass(3_000);
+        assertThat(shown()).containsExactly("1 too hot in room 1, acknowledged", "2 too hot in room 12");
+
+        submit("set a/store (\"room 1\", 20)");
+        assertThat(shown()).containsExactly("2 too hot in room 12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAlarmKeepsItsIdAndAcknowledgementThroughFailoversWhileItsRuleWaitsToFireAgain(boolean isDisabled) {
+        install("rule hot; " + (isDisabled ? "" : "at most every 30s; ")
+                + "when; rd a/co2 (\"v\", ?t > 30); do; alarm \"at\", ?t; end");
+        sample(35);
+        acknowledge(1);
+        disable(isDisabled ? 30_000 : 0);
+        sample(40);
+        for (int failovers = 0; failovers < 2; failovers++) {
+            campus.log("a").electAFollower();
+            campus.pass(3_000);
+            assertThat(shown()).containsExactly("1 at 35, acknowledged");
+        }
+        campus.pass(40_000);
+        assertThat(shown()).containsExactly("1 at 35, now at 40, acknowledged");
+
+        sample(20);
+        assertThat(shown()).isEmpty();
+    }
+
+    @Test
+    void anAlarmWhoseWordsAnEditHasChangedEndsOnceTheNewWordsAreRaised() {
+        install(ROOMS);
+        submit("put a/store (\"lab\", 35)");
+        install(ROOMS.replace("too hot", "too warm"));
+
+        assertThat(shown()).containsExactly("1 too hot in lab, returned", "2 too warm in lab");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, Release.NEWEST_VERSION})
+    void aShelvingCoversOnlyItsOwnAlarmAlsoWhenThatOpensAgain(int shelvedAtVersion) {
+        campus = new TestCampus(1_800_000_000_000_000L, 0, shelvedAtVersion, CALLS);
+        submit("put a/store (\"storeroom\")");
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setShelve(Shelve.newBuilder().setAlarm(order(1)).setForMs(3_600_000)));
+        campus.pass(100);
+        campus.clusterVersion = Release.NEWEST_VERSION;
+        submit("put a/store (\"theatre\")");
+        acknowledge(1);
+        submit("put a/store (\"storeroom\")");
+
+        assertThat(shown())
+                .containsExactly("2 call from theatre, returned", "3 call from storeroom, returned, shelved");
+    }
+
+    @Test
+    void anOutageDoesNotLengthenADisable() {
+        install(ROOMS);
+        disable(100_000);
+        submit("put a/store (\"lab\", 35)");
+        campus.log("a").goDownFor(90_000);
+        campus.pass(5_000);
+        assertThat(shown()).isEmpty();
+        campus.pass(5_000);
+
+        assertThat(shown()).containsExactly("1 too hot in lab");
+    }
+
+    private void install(String rule) {
+        campus.install(rule);
+        campus.pass(2_000);
+    }
+
+    private void submit(String lines) {
+        campus.submit(lines);
+        campus.pass(2_000);
+    }
+
+    private void sample(long reading) {
+        campus.gateway("a").sample("a/co2", reading);
+        campus.pass(2_000);
+    }
+
+    private void acknowledge(long id) {
+        campus.ask("a", ShardRequest.newBuilder().setAcknowledge(order(id)));
+        campus.pass(100);
+    }
+
+    private void disable(long forMs) {
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setDisable(Disable.newBuilder()
+                                .setRule("hot")
+                                .setForMs(forMs)
+                                .setBy("bo")));
+        campus.pass(100);
+    }
+
+    private static Acknowledge.Builder order(long id) {
+        return Acknowledge.newBuilder().setAlarm(id).setBy("ann").setWhy("seen to");
+    }
+
+    private List<String> shown() {
+        return campus.status("a").getAlarmsList().stream()
+                .filter(alarm -> alarm.getKind().equals("raised"))
+                .map(AlarmCauseTest::describe)
+                .toList();
+    }
+
+    private static String describe(Alarm alarm) {
+        return alarm.getId() + " " + alarm.getText()
+                + (alarm.getLatestText().isEmpty() ? "" : ", now " + alarm.getLatestText())
+                + (alarm.getCauseEnded() ? ", returned" : "")
+                + (alarm.hasAcknowledged() ? ", acknowledged" : "")
+                + (alarm.hasShelved() ? ", shelved" : "");
+    }
+}
