@@ -167,6 +167,29 @@ class PutAtAnotherSiteTest {
                 .isEqualTo(outcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "'', '', REFUSED",
+        "'', stuffy, REFUSED",
+        "across sites;, '', ABORTED",
+        "across sites;, stuffy, COMMITTED"
+    })
+    void aClientChangesASettingAtAnotherSiteOnlyWhereItsBuildingChecksThat(
+            String opening, String why, Outcome outcome) {
+        TestCluster sites =
+                new TestOperator(PlacesTest.TWO_SITES, site("setpoint b1/wanted holds 5 in 0..9 \"\"\n")).cluster;
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey("k")
+                .setLines(opening + "put b3/notes (1); put b1/wanted (\"value\", 7)")
+                .setWhy(why);
+
+        assertThat(sites.await(sites.send(4, "b3", ShardRequest.newBuilder().setSubmit(submit)))
+                        .getAnswer()
+                        .getDecision()
+                        .getOutcome())
+                .isEqualTo(outcome);
+    }
+
     @Test
     void aLockAcrossSitesLastsUnderAnAlarmUntilTheLineIsBack() {
         cluster.delayUs = (from, mailbox) -> mailbox.equals("shard/b3") ? 100_000 : 0;

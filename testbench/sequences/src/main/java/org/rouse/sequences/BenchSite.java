@@ -65,6 +65,7 @@ final class BenchSite {
     private final Map<String, BenchBuilding> buildings = new LinkedHashMap<>();
     private final Map<String, BenchDevice> devices = new LinkedHashMap<>();
     private final BitSet minutes = new BitSet();
+    private final Map<String, Rule> loops = new HashMap<>();
     private final List<Rule> restingLoops = new ArrayList<>();
     private long changes;
     private final Set<BenchBuilding> changed = new LinkedHashSet<>();
@@ -81,7 +82,10 @@ final class BenchSite {
         for (BuildingPlan plan : plans.around(named)) {
             BenchBuilding building = new BenchBuilding(plan, this);
             buildings.put(plan.getBuilding(), building);
-            plans.loopsOf(plan.getBuilding()).forEach(this::stopAtNextTurn);
+            for (Rule loop : plans.loopsOf(plan.getBuilding())) {
+                loops.put(loop.name(), loop);
+                stopAtNextTurn(loop);
+            }
             for (DeviceSpec spec : plan.getDevicesList()) {
                 BenchChassis chassis =
                         new BenchChassis(plans.setup(spec.getName()), clock, output -> moved(spec.getName(), output));
@@ -102,6 +106,13 @@ final class BenchSite {
                 restingLoops.add(loop);
             }
         });
+    }
+
+    /** A loop that has just made a step out of its phase has its next turn out of phase too. */
+    private void stopAfterRest(@Nullable Rule loop) {
+        if (loop != null && clock.nowUs() + LoopTurns.restUs(loop) > LoopTurns.nextUs(loop, clock.nowUs())) {
+            clock.pollAt(clock.nowUs() + LoopTurns.restUs(loop), () -> {});
+        }
     }
 
     void start() {
@@ -187,6 +198,7 @@ final class BenchSite {
     void decided(Decision decision) {
         if (decision.getOutcome() == Outcome.COMMITTED) {
             clock.noteNews();
+            stopAfterRest(loops.get(decision.getRule()));
             commitsAndAlarms += decision.hasRule() && !decision.getRule().equals(Derivation.AUTHOR) ? 1 : 0;
             for (Op op : decision.getOpsList()) {
                 BenchBuilding building = buildings.get(Names.building(op.getBag()));

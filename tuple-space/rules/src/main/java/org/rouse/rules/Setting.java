@@ -20,6 +20,11 @@ public sealed interface Setting extends Derivation permits Setpoint, WeeklySched
     @Nullable
     String objectionTo(Tuple order);
 
+    /** The bag's tuples without those that no longer say anything. */
+    default List<Tuple> tidied(List<Tuple> tuples) {
+        return tuples;
+    }
+
     /** Given the bag's tuples, oldest first, of which it passes over any that is no sound order. Null if it needs the time and has none. */
     @Nullable
     Value valueAt(List<Tuple> tuples, @Nullable ZonedDateTime time);

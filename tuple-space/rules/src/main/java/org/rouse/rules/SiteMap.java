@@ -25,6 +25,11 @@ public interface SiteMap {
     /** It may be false for every bag of a cluster that has never had a building at a site. */
     boolean isStoreBag(String bag);
 
+    /** Whether the store bag is known to be a setting, an aggregate or a loop's state. */
+    default boolean isDerived(String bag) {
+        return false;
+    }
+
     /** The version of the site that it describes, or zero if it has none. */
     default long version() {
         return 0;
@@ -48,6 +53,18 @@ public interface SiteMap {
                         + ", so this would lock at two sites, for as long as a line is down."
                         + " Only put into store bags there, and let a rule there take the tuple and act"
                         + (safety ? "; safety may never run across sites" : "; or else write 'across sites' first");
+            }
+        }
+        return null;
+    }
+
+    /** Why a client may not send these lines' puts to other sites, where nobody could refuse them any more; or null. */
+    default @Nullable String objectionToSending(String home, List<Line> lines) {
+        for (Line line : lines) {
+            if (line instanceof Line.Put put && isSentFrom(home, put) && isDerived(put.bag())) {
+                return put.bag() + " is at another site than " + home
+                        + ", and its own building has to check each change"
+                        + " of it. Change it in a request of its own, or write 'across sites' first";
             }
         }
         return null;

@@ -5,6 +5,7 @@ import java.time.LocalDateTime;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,11 +18,16 @@ import org.rouse.tuples.Value;
  * The hours of the week in which something is on, and the dates that have other hours. The order {@code ("hours", text)} replaces the
  * week, and {@code ("except", dates, hours)} adds an exception. The newest exception that covers a date counts.
  *
+ * <p>A declared exception is older than all orders, unless the bag has a <em>mark</em> {@code ("declared", dates, hours)} that gives it a
+ * place among them.
+ *
  * @param exceptions those of the declaration, as orders
  */
 public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Setting {
     public static final Value HOURS = Value.of("hours");
     public static final Value EXCEPT = Value.of("except");
+
+    private static final Value DECLARED = Value.of("declared");
 
     @Override
     public String kind() {
@@ -53,7 +59,41 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
 
     /** Those in force, oldest first. */
     public List<Tuple> exceptions(List<Tuple> tuples) {
-        return Stream.concat(exceptions.stream(), orders(tuples, EXCEPT)).toList();
+        List<Tuple> inForce = new ArrayList<>(exceptions);
+        for (Tuple tuple : tuples) {
+            if (isOrder(tuple, EXCEPT)) {
+                inForce.add(tuple);
+            } else if (isMark(tuple) && exceptions.contains(as(EXCEPT, tuple))) {
+                inForce.remove(as(EXCEPT, tuple));
+                inForce.add(as(EXCEPT, tuple));
+            }
+        }
+        return inForce;
+    }
+
+    /** The marks that an edit to this schedule puts into a bag with these tuples, so that the exceptions which it adds are the newest. */
+    public List<Tuple> marksAfter(WeeklySchedule earlier, List<Tuple> tuples) {
+        if (orders(tuples, EXCEPT).findAny().isEmpty()) {
+            return List.of();
+        }
+        return exceptions.stream()
+                .filter(exception -> !earlier.exceptions.contains(exception))
+                .map(exception -> as(DECLARED, exception))
+                .toList();
+    }
+
+    /** A mark is needed while its exception is declared, and an order is older. */
+    @Override
+    public List<Tuple> tidied(List<Tuple> tuples) {
+        List<Tuple> needed = new ArrayList<>();
+        boolean followsAnOrder = false;
+        for (Tuple tuple : tuples) {
+            followsAnOrder |= tuple.get(0).equals(EXCEPT);
+            if (!isMark(tuple) || (followsAnOrder && exceptions.contains(as(EXCEPT, tuple)))) {
+                needed.add(tuple);
+            }
+        }
+        return needed;
     }
 
     /** Each span comes once, whatever the clocks do. So a schedule stands still through the second of two equal hours. */
@@ -103,7 +143,19 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
     }
 
     private Stream<Tuple> orders(List<Tuple> tuples, Value word) {
-        return tuples.stream().filter(tuple -> tuple.get(0).equals(word) && objectionTo(tuple) == null);
+        return tuples.stream().filter(tuple -> isOrder(tuple, word));
+    }
+
+    private boolean isOrder(Tuple tuple, Value word) {
+        return tuple.get(0).equals(word) && objectionTo(tuple) == null;
+    }
+
+    private static boolean isMark(Tuple tuple) {
+        return tuple.size() == 3 && tuple.get(0).equals(DECLARED);
+    }
+
+    private static Tuple as(Value word, Tuple exception) {
+        return Tuple.of(word, exception.get(1), exception.get(2));
     }
 
     private static String text(Tuple order, int field) {

@@ -88,7 +88,8 @@ export function settingButtons(setting) {
     }),
     settingButton('Reset', setting, {
       title: `Reset ${name}`,
-      about: `It follows the site's files again, which have ${plain(declared, unit)}.`,
+      about: `It follows the site's files again, which have ${plain(declared, unit)}.`
+        + (isSchedule ? ' Every exception that is not in the files is removed.' : ''),
       fixed: {reset: true},
     }),
   ];

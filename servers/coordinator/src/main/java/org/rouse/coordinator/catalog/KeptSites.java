@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
@@ -31,15 +32,17 @@ public final class KeptSites implements SiteMap {
         if (bags == null) {
             return directory;
         }
-        Map<String, List<String>> byBuilding = isFlat(directory)
+        Map<String, List<StoreBag>> byBuilding = isFlat(directory)
                 ? Map.of()
-                : bags.stream().map(StoreBag::name).collect(Collectors.groupingBy(Names::building));
+                : bags.stream().collect(Collectors.groupingBy(bag -> Names.building(bag.name())));
         Directory.Builder next = directory.toBuilder();
-        next.getShardsBuilderList().forEach(shard -> shard.clearStoreBags()
-                .addAllStoreBags(byBuilding.getOrDefault(shard.getGroup(), List.of()).stream()
-                        .map(Hashes::of)
-                        .sorted()
-                        .toList()));
+        for (Placement.Builder shard : next.getShardsBuilderList()) {
+            List<StoreBag> own = byBuilding.getOrDefault(shard.getGroup(), List.of());
+            shard.clearStoreBags().addAllStoreBags(hashes(own.stream())).clearDerivedBags();
+            if (directory.getClusterVersion() >= 5) {
+                shard.addAllDerivedBags(hashes(own.stream().filter(bag -> bag.derivation() != null)));
+            }
+        }
         return next.build();
     }
 
@@ -56,8 +59,18 @@ public final class KeptSites implements SiteMap {
     }
 
     @Override
+    public boolean isDerived(String bag) {
+        Placement shard = shards.getOrDefault(Names.building(bag), Placement.getDefaultInstance());
+        return Collections.binarySearch(shard.getDerivedBagsList(), Hashes.of(bag)) >= 0;
+    }
+
+    @Override
     public long version() {
         return version;
+    }
+
+    private static List<Long> hashes(Stream<StoreBag> bags) {
+        return bags.map(bag -> Hashes.of(bag.name())).sorted().toList();
     }
 
     /** Puts may still be on their way when the last building has left its site, so bags that were known stay so. */

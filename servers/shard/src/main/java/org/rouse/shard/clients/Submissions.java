@@ -243,6 +243,9 @@ public final class Submissions {
         String twoSites = home.meanings()
                 .sites()
                 .objection(context.building(), lines, submit.getUrgency() == Urgency.SAFETY, acrossSites);
+        if (twoSites == null && !acrossSites) {
+            twoSites = home.meanings().sites().objectionToSending(context.building(), lines);
+        }
         if (twoSites != null) {
             refuse(cause, Reason.INVALID, twoSites + ". A request runs where its first bag is");
         } else if (deadline.compareTo(Limits.DEADLINE) > 0) {
@@ -275,7 +278,7 @@ public final class Submissions {
             };
             HomeTransaction begun = home.begin(
                     new TransactionSpec(
-                            new Program(List.of(), lines)
+                            new Program(List.of(), SettingResets.completed(context.state(), submit.getSetting(), lines))
                                     .acrossSites(acrossSites)
                                     .needsVotes(UnvotedLines.changeSeveralBags(lines)
                                             && !RuleText.isWithoutVotes(submit.getLines())),

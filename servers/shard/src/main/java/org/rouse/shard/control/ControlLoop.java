@@ -46,6 +46,7 @@ final class ControlLoop extends LoggedRule {
 
     private final String bag;
     private long turnedUs;
+    private long steppedUs;
     private long dueUs;
 
     /** Whether its last turn had nothing to change. The next then counts as one period, however many were left out. */
@@ -78,6 +79,7 @@ final class ControlLoop extends LoggedRule {
                 .findFirst()
                 .orElse(LONG_AGO_US);
         dueUs = LoopTurns.nextUs(rule, turnedUs);
+        steppedUs = turnedUs;
     }
 
     long dueUs() {
@@ -92,6 +94,10 @@ final class ControlLoop extends LoggedRule {
     /** The work is left to a task of its own, so that an error in it sets this rule aside and no other. */
     void beginTurn() {
         long nowUs = context.steadyUs();
+        dueUs = steppedUs + LoopTurns.restUs(rule);
+        if (nowUs < dueUs) {
+            return;
+        }
         dueUs = LoopTurns.nextUs(rule, nowUs);
         if (!isBusy()) {
             long mostUs = 2 * rule.period().toNanos() / 1000;
@@ -177,6 +183,7 @@ final class ControlLoop extends LoggedRule {
             lines.add(put(bag, new Tuple(step)));
             integrals.forEach(integral -> lines.add(put(bag, integral)));
             wasIdle = false;
+            steppedUs = turnedUs;
             begin(rule.name(), lines, rule.priority(), rule.deadline());
         }
     }

@@ -63,11 +63,12 @@ final class SettingBag extends DerivedBag {
 
     @Override
     List<Tuple> wanted(List<Tuple> shown) {
+        List<Tuple> needed = setting.tidied(shown);
         Value value = setting.valueAt(
-                shown, ClockFacts.shownTime(context.state(), context.loop().wallUs()));
+                needed, ClockFacts.shownTime(context.state(), context.loop().wallUs()));
         // Of two orders that differ only in their last field, the newer stays if it is sound.
         Map<List<Value>, Tuple> wanted = new LinkedHashMap<>();
-        shown.forEach(tuple -> wanted.merge(
+        needed.forEach(tuple -> wanted.merge(
                 tuple.fields().subList(0, tuple.size() - 1),
                 tuple,
                 (older, newer) -> setting.objectionTo(newer) == null ? newer : older));

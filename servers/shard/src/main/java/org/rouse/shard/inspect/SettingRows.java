@@ -3,7 +3,9 @@ package org.rouse.shard.inspect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inspect;
@@ -53,9 +55,9 @@ final class SettingRows {
                     .setUnit(setpoint.unit());
         } else if (setting instanceof WeeklySchedule schedule) {
             row.setDeclared(Protos.data(Value.of(schedule.hours()))).setHours(schedule.hours(orders));
+            Set<Tuple> ordered = new HashSet<>(orders);
             schedule.exceptions(orders).forEach(exception -> row.addExceptionsBuilder()
-                    .setDeclared(
-                            row.getExceptionsCount() <= schedule.exceptions().size())
+                    .setDeclared(!ordered.remove(exception))
                     .setDates(((Value.Text) exception.get(1)).text())
                     .setHours(((Value.Text) exception.get(2)).text()));
         }

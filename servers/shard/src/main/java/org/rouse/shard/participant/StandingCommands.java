@@ -14,6 +14,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
@@ -131,11 +132,12 @@ public final class StandingCommands {
         if (!standsIn(bags, context.plan(), put)) {
             return false;
         }
+        Tuple command = put.entry().tuple();
         boolean isOwedAnother = context.state().staged().on(put.bag()).stream()
                 .flatMap(part -> part.getOpsList().stream())
-                .anyMatch(op -> Protos.tuple(op.getEntry().getTuple())
-                        .get(0)
-                        .equals(put.entry().tuple().get(0)));
+                .filter(op -> op.getVerb() == Verb.PUT)
+                .map(op -> Protos.tuple(op.getEntry().getTuple()))
+                .anyMatch(owed -> owed.get(0).equals(command.get(0)) && !owed.equals(command));
         return !isOwedAnother
                 && !(requireNonNull(context.plan().devices().get(put.bag())).hasBacnet()
                         && context.state().device(put.bag()).condition() == Fitness.OVERRIDE);

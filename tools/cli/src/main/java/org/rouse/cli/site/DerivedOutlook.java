@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Aggregate;
+import org.rouse.rules.Derivation;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
 import org.rouse.rules.Setting;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.rules.matching.AggregateTally;
 import org.rouse.site.Site;
 import org.rouse.site.StoreBag;
@@ -36,9 +39,11 @@ final class DerivedOutlook {
         Set<StoreBag> old = before == null
                 ? Set.of()
                 : before.bags().stream().filter(bag -> bag.derivation() != null).collect(Collectors.toSet());
+        Map<String, @Nullable Derivation> earlier = new HashMap<>();
+        old.forEach(bag -> earlier.put(bag.name(), bag.derivation()));
         List<StoreBag> changed = site.bags().stream()
                 .filter(bag -> (bag.derivation() instanceof Aggregate || bag.derivation() instanceof Setting)
-                        && !old.contains(bag))
+                        && (!old.contains(bag) || hasOtherSensors(bag, formerName)))
                 .toList();
         Map<String, List<Tuple>> now = before == null
                 ? Map.of()
@@ -63,11 +68,22 @@ final class DerivedOutlook {
                 }
                 contents.put(bag.name(), tally.tuples());
             } else if (bag.derivation() instanceof Setting setting) {
-                Value value = setting.valueAt(now.getOrDefault(bag.name(), List.of()), when.atZone(site.timeZone()));
+                List<Tuple> tuples = new ArrayList<>(now.getOrDefault(bag.name(), List.of()));
+                if (setting instanceof WeeklySchedule schedule
+                        && earlier.get(bag.name()) instanceof WeeklySchedule was) {
+                    tuples.addAll(schedule.marksAfter(was, tuples));
+                }
+                Value value = setting.valueAt(tuples, when.atZone(site.timeZone()));
                 contents.put(bag.name(), List.of(Tuple.of(requireNonNull(value))));
             }
         }
         return contents;
+    }
+
+    private static boolean hasOtherSensors(StoreBag bag, UnaryOperator<String> formerName) {
+        return bag.derivation() instanceof Aggregate aggregate
+                && aggregate.devices().stream()
+                        .anyMatch(name -> !formerName.apply(name).equals(name));
     }
 
     private static Stream<String> sources(StoreBag bag, UnaryOperator<String> formerName) {

@@ -14,6 +14,8 @@ import org.rouse.tuples.Value;
 /** When a loop has its turns, and what it keeps from one to the next. */
 public final class LoopTurns {
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
+    private static final int DRIFT_ONE_IN = 10;
+    private static final long MOST_DRIFT_US = 1_000_000;
 
     private LoopTurns() {}
 
@@ -21,6 +23,15 @@ public final class LoopTurns {
     public static long nextUs(Rule loop, long afterUs) {
         long periodUs = loop.period().toNanos() / 1000;
         return afterUs + periodUs - Math.floorMod(afterUs + ((loop.name().hashCode() * SPREAD) >>> 24), periodUs);
+    }
+
+    /**
+     * The least time from a step to the next turn. It is a little less than the period, so that a loop whose step was late or its first
+     * drifts back to its phase.
+     */
+    public static long restUs(Rule loop) {
+        long periodUs = loop.period().toNanos() / 1000;
+        return periodUs - Math.min(periodUs / DRIFT_ONE_IN, MOST_DRIFT_US);
     }
 
     /** The variables that a step is given, by the tuples of its loop's bag. */
