@@ -1,9 +1,11 @@
 package org.rouse.importer;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +14,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.client.ListedController;
 import org.rouse.bacnet.client.ListedController.ListedObject;
 import org.rouse.bacnet.codec.EngineeringUnits;
 import org.rouse.bacnet.codec.ObjectId;
+import org.rouse.rules.Names;
 import org.rouse.site.BacnetLink;
 import org.rouse.site.BacnetType;
 import org.rouse.site.BadCell;
@@ -33,6 +38,8 @@ public final class EdeImport {
     private static final String NAME = "object-name";
     private static final String MIN = "min-present-value";
     private static final String MAX = "max-present-value";
+    private static final String HIGH_LIMIT = "hi-limit";
+    private static final String LOW_LIMIT = "low-limit";
     private static final String UNIT = "unit-code";
     private static final String STATES = "state-text";
     private static final String STATES_REFERENCE = "state-text-reference";
@@ -40,8 +47,22 @@ public final class EdeImport {
     private static final List<String> COMMANDABLE = List.of("commandable", "settable");
 
     private static final List<String> OPTIONAL = List.of(
-            "keyname", "description", MIN, MAX, UNIT, STATES, STATES_REFERENCE, COMMANDABLE.get(0), COMMANDABLE.get(1));
+            "keyname",
+            "description",
+            MIN,
+            MAX,
+            HIGH_LIMIT,
+            LOW_LIMIT,
+            UNIT,
+            STATES,
+            STATES_REFERENCE,
+            COMMANDABLE.get(0),
+            COMMANDABLE.get(1));
+    private static final List<String> ALARM_LIMITS = List.of(HIGH_LIMIT, LOW_LIMIT);
     private static final int LAST_TYPE = 1_023;
+    private static final int MOST_STATES = 256;
+    private static final Pattern DEVICE_HEADING =
+            Pattern.compile("(?i)\\W*device[\\W_]*(obj(ect)?[\\W_]*)?instance\\W*");
     private static final Pattern MAIN_FILE = Pattern.compile("(?i)(.*?)[-_ ]?(ede)?(\\.\\w+)?");
 
     private final SiteDraft draft;
@@ -61,16 +82,19 @@ public final class EdeImport {
         EdeImport ede = new EdeImport(draft);
         ede.readBeside(
                 file,
-                "StateTexts",
+                "State[-_ ]?Texts?",
                 List.of("reference-number"),
                 row -> ede.stateTexts.put(
                         row.text("reference-number"), String.join("|", row.cellsAfter("reference-number"))));
         ede.readBeside(
                 file,
-                "Units",
+                "Units?([-_ ]?Texts?)?",
                 List.of("code", "unit-text"),
                 row -> ede.unitTexts.put(row.text("code"), row.text("unit-text")));
         new Table(file.toString(), List.of(DEVICE, NAME, TYPE, INSTANCE), OPTIONAL)
+                .withHeadings(cells -> cells.stream()
+                        .map(cell -> DEVICE_HEADING.matcher(cell).matches() ? DEVICE : cell)
+                        .toList())
                 .read(file, ede::addRow, ede.mistakes::add);
         if (!ede.mistakes.isEmpty()) {
             throw new SiteMistakes(ede.mistakes);
@@ -81,14 +105,39 @@ public final class EdeImport {
                 draft));
     }
 
+    /** {@code kind} is a pattern for the end of the file's name. */
     private void readBeside(Path main, String kind, List<String> columns, Consumer<Row> rows) {
         Matcher name = MAIN_FILE.matcher(String.valueOf(main.getFileName()));
-        Path file = main.resolveSibling(
-                (name.matches() && !name.group(1).isEmpty() ? name.group(1) + "_" : "") + kind + ".csv");
-        if (Files.exists(file)) {
-            new Table(file.toString(), columns, List.of())
-                    .read(file, rows, mistake -> draft.note("Could not read texts", mistake.toString()));
+        String start = name.matches() && !name.group(1).isEmpty() ? Pattern.quote(name.group(1)) + "[-_ ]" : "";
+        Pattern wanted = Pattern.compile("(?i)" + start + kind + "\\.csv");
+        try (Stream<Path> files = Files.list(main.toAbsolutePath().resolveSibling(""))) {
+            files.filter(file ->
+                            wanted.matcher(String.valueOf(file.getFileName())).matches())
+                    .min(Comparator.naturalOrder())
+                    .ifPresent(file -> new Table(file.toString(), columns, List.of())
+                            .withHeadings(EdeImport::withRoomForMoreTexts)
+                            .read(file, rows, mistake -> draft.note("Could not read texts", mistake.toString())));
+        } catch (IOException unlisted) {
+            draft.note("Could not read texts", unlisted.toString());
         }
+    }
+
+    /** The header may name fewer texts than a row has. */
+    private static List<String> withRoomForMoreTexts(List<String> headings) {
+        return Stream.concat(
+                        headings.stream(), IntStream.range(0, MOST_STATES).mapToObj(number -> "further text " + number))
+                .toList();
+    }
+
+    private void noteWhatIsLeftOut(Row row) {
+        ALARM_LIMITS.stream()
+                .filter(column -> !row.text(column).matches("-*"))
+                .forEach(column -> draft.note(
+                        "Left out alarm limits; write those that Rouse should watch in alarms.csv",
+                        row.text(NAME) + " has the " + column + " " + row.text(column)));
+        row.labels()
+                .forEach((heading, cell) ->
+                        draft.note("Left out the column " + Names.quoted(heading), row.text(NAME) + " has " + cell));
     }
 
     private void addRow(Row row) {
@@ -98,6 +147,7 @@ public final class EdeImport {
             draft.note("Took for comments", "line " + row.line());
             return;
         }
+        noteWhatIsLeftOut(row);
         int device = row.whole(DEVICE, 0, BacnetLink.LAST_INSTANCE);
         boolean isDevice = row.text(TYPE).equalsIgnoreCase("device");
         if (!isDevice

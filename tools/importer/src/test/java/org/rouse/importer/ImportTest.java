@@ -154,6 +154,36 @@ class ImportTest {
     }
 
     @Test
+    void everyFilledColumnThatIsLeftOutIsNoted() throws IOException {
+        String list = EDE.replace("unit-code", "unit-code;hi-limit;low-limit;supports COV;notes")
+                .replace(";;62", ";;62;8.25;2.25;Y");
+        EdeImport.read(Files.writeString(folder.resolve("EDE.csv"), list), draft);
+
+        assertThat(String.join("\n", draft.briefNotes()))
+                .contains("alarm limits", "hi-limit 8.25", "low-limit 2.25", "supports COV")
+                .doesNotContain("notes");
+    }
+
+    @Test
+    void anExportWithItsMakersHeadingsAndFileNamesIsReadAsItIs() throws IOException {
+        Files.writeString(folder.resolve("ward_StateText.CSV"), "#Reference Number;Text 1;Text 2\n7;Off;Slow;Fast\n");
+        EdeImport.read(
+                Files.writeString(folder.resolve("ward_EDE.csv"), EDE.replace("device obj.-", "device-object-")),
+                draft);
+
+        assertThat(draft.tables().get("points.csv")).contains("Off|Slow|Fast");
+    }
+
+    @Test
+    void eachOfAThingsSeveralFeedersCanBeTested() throws IOException {
+        BrickImport.read(
+                Files.writeString(folder.resolve("ward.ttl"), BRICK + ":ahu brick:isFedBy :boiler, :chiller .\n"),
+                draft);
+
+        assertThat(requireNonNull(written().device("b/ahu")).labels()).containsEntry("fed_by", "boiler | chiller");
+    }
+
+    @Test
     void aSiteThatIsThereIsLeftWhole() throws IOException {
         EdeImport.read(Files.writeString(folder.resolve("EDE.csv"), EDE), draft);
         Files.writeString(folder.resolve("points.csv"), "mine");

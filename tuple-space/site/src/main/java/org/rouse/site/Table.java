@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -32,16 +33,23 @@ public final class Table {
     private final List<String> columns;
     private final List<String> alsoLabels;
     private final boolean pointIsDecimal;
+    private final UnaryOperator<List<String>> headings;
 
     private record Heading(Header header, int line) {}
 
     /** {@code file} is what mistakes call it. Columns are named in lower case, such as {@code wake_period_s}. */
     public Table(String file, List<String> required, List<String> optional) {
-        this(file, List.copyOf(required), joined(required, optional), List.of(), false);
+        this(file, List.copyOf(required), joined(required, optional), List.of(), false, UnaryOperator.identity());
     }
 
     private Table(
-            String file, List<String> required, List<String> columns, List<String> alsoLabels, boolean pointIsDecimal) {
+            String file,
+            List<String> required,
+            List<String> columns,
+            List<String> alsoLabels,
+            boolean pointIsDecimal,
+            UnaryOperator<List<String>> headings) {
+        this.headings = headings;
         this.alsoLabels = alsoLabels;
         this.file = file;
         this.required = required;
@@ -54,12 +62,18 @@ public final class Table {
      * thousand just so, which is why other tables refuse it.
      */
     public Table writtenByPrograms() {
-        return new Table(file, required, columns, alsoLabels, true);
+        return new Table(file, required, columns, alsoLabels, true, headings);
+    }
+
+    /** For a format whose writers vary its headings. {@code usual} turns a line's cells into those that the columns are named after. */
+    public Table withHeadings(UnaryOperator<List<String>> usual) {
+        return new Table(file, required, columns, alsoLabels, pointIsDecimal, usual);
     }
 
     /** With more optional columns, which are labels as well: a site may have tested them since before they had a meaning. */
     Table withLabelColumns(List<String> optional) {
-        return new Table(file, required, joined(columns, optional), joined(alsoLabels, optional), pointIsDecimal);
+        return new Table(
+                file, required, joined(columns, optional), joined(alsoLabels, optional), pointIsDecimal, headings);
     }
 
     private static List<String> joined(List<String> first, List<String> second) {
@@ -116,8 +130,8 @@ public final class Table {
                 break;
             }
             for (char delimiter : DELIMITERS) {
-                Header header =
-                        new Header(split(text.replace("\uFEFF", ""), delimiter), delimiter, columns, alsoLabels);
+                Header header = new Header(
+                        headings.apply(split(text.replace("\uFEFF", ""), delimiter)), delimiter, columns, alsoLabels);
                 if (header.knownColumns() > (best == null ? 0 : best.header().knownColumns())) {
                     best = new Heading(header, line);
                 }
