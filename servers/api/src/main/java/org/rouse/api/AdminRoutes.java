@@ -68,6 +68,15 @@ final class AdminRoutes {
         source(call, file -> true);
     }
 
+    void plans(Call call) {
+        long version = RequestFields.positive("version", call.path("version"), Long.MAX_VALUE);
+        call.withRoom(
+                ApiLimits.SITE_BYTES,
+                () -> call.await(
+                        coordinator.plans(version),
+                        plans -> call.reply(200, json -> json.writeBinaryField("plans", plans.toByteArray()))));
+    }
+
     /** The one file that a viewer may have, since it says no more than what the readings mean. */
     void pointsTable(Call call) {
         source(call, "points.csv"::equals);

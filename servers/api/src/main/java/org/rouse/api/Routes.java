@@ -166,6 +166,8 @@ final class Routes {
                 .handler(forRole(VIEWER, (call, token) -> admin.apply(call).versions(call)));
         router.get("/v1/site/versions/:version")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).source(call)));
+        router.get("/v1/site/versions/:version/plans")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).plans(call)));
         router.get("/v1/site/versions/:version/points")
                 .handler(inScope(VIEWER, (call, token) -> admin.apply(call).pointsTable(call)));
         router.get("/v1/backup")

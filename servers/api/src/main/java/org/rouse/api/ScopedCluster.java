@@ -16,6 +16,7 @@ import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -161,6 +162,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     @Override
     public CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers) {
+        throw denied();
+    }
+
+    @Override
+    public CompletableFuture<SiteChange> plans(long version) {
         throw denied();
     }
 

@@ -554,6 +554,17 @@ paths:
           description: The files.
           content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/site/versions/{version}/plans:
+    get:
+      operationId: sitePlans
+      summary: What the buildings run of the version in force, as `rouse plan` reads it. Needs the role admin.
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The compiled site, in the catalog's own format. It is empty while release 0.4.0 leads the catalog.
+          content: {application/json: {schema: {type: object, properties: {plans: {type: string, format: byte}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/site/versions/{version}/points:
     get:
       operationId: sitePoints

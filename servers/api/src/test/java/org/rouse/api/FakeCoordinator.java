@@ -25,6 +25,7 @@ import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Alarm;
@@ -86,6 +87,11 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public void request(String building, ShardRequest request, Consumer<ShardReply> reply) {
         asked.add(new Asked(building, request, reply));
+    }
+
+    @Override
+    public CompletableFuture<SiteChange> plans(long version) {
+        return completedFuture(SiteChange.getDefaultInstance());
     }
 
     @Override

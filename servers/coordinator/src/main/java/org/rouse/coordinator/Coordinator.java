@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -94,6 +95,9 @@ public interface Coordinator {
 
     /** The files of a version that the catalog still keeps. */
     CompletableFuture<SiteFiles> source(long version);
+
+    /** The plans and the address book of this version, which must be in force. It has none if the catalog's leader is of release 0.4.0 or earlier. */
+    CompletableFuture<SiteChange> plans(long version);
 
     /** What people did to the site, the tokens and the coordinators. Each change takes the name of its token as {@code by}. */
     CompletableFuture<Actions> actions(Recall recall);

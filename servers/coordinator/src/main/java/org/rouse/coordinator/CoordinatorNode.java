@@ -22,6 +22,7 @@ import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CertificateChange;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
+import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.SiteSummary;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
@@ -262,6 +263,11 @@ public final class CoordinatorNode implements Coordinator {
                         site.getWho(),
                         site.getWhy()))
                 .toList());
+    }
+
+    @Override
+    public CompletableFuture<SiteChange> plans(long version) {
+        return ask(CatalogRequest.newBuilder().setSource(version).setWithPlans(true), CatalogReply::getCompiled);
     }
 
     @Override

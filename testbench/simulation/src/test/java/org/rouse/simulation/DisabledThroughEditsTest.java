@@ -52,6 +52,8 @@ class DisabledThroughEditsTest {
     void theOrderFollowsAZoneToItsNewName(String zone) {
         disable("purge:b1/a", 3_600_000);
         site.commit("put b1/a/fan (\"speed\", 0)");
+        beginANewMatch();
+
         site.apply(LAB.replace("b1/a", zone), RULES, Map.of(zone + "/co2", "b1/a/co2", zone + "/fan", "b1/a/fan"));
         site.pass(40);
         assertThat(site.tuples(zone + "/fan")).containsExactly("(\"speed\", 0)");
@@ -69,10 +71,12 @@ class DisabledThroughEditsTest {
     void theOrderFollowsARuleWhoseNameAloneIsChanged(String order) {
         disable(order, 3_600_000);
         site.commit("put b1/a/fan (\"speed\", 0)");
+        beginANewMatch();
+
         site.apply(LAB, RULES.replace("rule purge", "rule flush"), Map.of());
         site.pass(40);
         assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 0)");
-        assertThat(disabledRules()).contains("flush:b1/a");
+        assertThat(disabledRules()).containsExactly(order.replace("purge", "flush"));
 
         disable("flush", 0);
         assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 80)");
@@ -227,6 +231,11 @@ class DisabledThroughEditsTest {
 
         disable("purge", 0);
         assertThat(disabledRules()).isEmpty();
+    }
+
+    private void beginANewMatch() {
+        site.sample("b1/a/co2", "ppm", Value.of(100));
+        site.sample("b1/a/co2", "ppm", Value.of(1500));
     }
 
     private List<String> disabledRules() {

@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +204,13 @@ public final class RouseClient {
     public Map<String, String> source(long version) {
         return callPatiently("GET", "/v1/site/versions/" + version, null, Source.class)
                 .files();
+    }
+
+    /** What the buildings run of the version in force, in the catalog's own format. It is empty while release 0.4.0 leads the catalog. */
+    public byte[] plans(long version) {
+        return Base64.getDecoder()
+                .decode(callPatiently("GET", "/v1/site/versions/" + version + "/plans", null, Plans.class)
+                        .plans());
     }
 
     /** The text of one version's points.csv, which a viewer may read. */
@@ -505,6 +513,8 @@ public final class RouseClient {
     private record Submission(String key, String lines, long deadlineMs, String priority) {}
 
     private record Versions(List<SiteVersion> versions) {}
+
+    private record Plans(String plans) {}
 
     private record Source(Map<String, String> files) {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
@@ -69,6 +70,15 @@ public record Rule(
     /** Whether each of its matches is owed a commit, as is so unless it is a loop or only watches. */
     public boolean firesOnMatches() {
         return !isLoop() && !watchOnly;
+    }
+
+    /** The devices and store bags that it puts into or takes from, each once. */
+    public Stream<String> changedBags() {
+        return lines().stream()
+                .filter(line -> line instanceof Line.Put || line.is(Line.Verb.GET) || line.is(Line.Verb.DROP))
+                .map(line -> requireNonNull(line.bag()))
+                .filter(bag -> !Names.belongsToNoBuilding(bag))
+                .distinct();
     }
 
     /** The lines of {@code when}, then those of {@code do}, then those of {@code else}. */

@@ -109,6 +109,23 @@ public final class Site {
                 List.of());
     }
 
+    /** The same tables, with what another reading has made of the rules' files. */
+    public Site withRules(List<StoreBag> otherBags, List<Rule> otherRules, List<Interlock> otherInterlocks) {
+        return new Site(
+                gateways,
+                devices,
+                otherBags,
+                otherRules,
+                otherInterlocks,
+                needingVersion4,
+                timeZone,
+                retention,
+                alarmLimits,
+                alarmPolicies,
+                residences,
+                warnings);
+    }
+
     public List<SiteGateway> gateways() {
         return gateways;
     }

@@ -130,7 +130,7 @@ final class CatalogLeader {
             case APPLY -> editor.apply(request, result);
             case CHECK_SITE -> editor.check(request.getCheckSite(), result);
             case VERSIONS -> result.accept(versions(request.getWithDeparted()));
-            case SOURCE -> source(request.getSource(), result);
+            case SOURCE -> source(request.getSource(), request.getWithPlans(), result);
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN ->
@@ -374,13 +374,23 @@ final class CatalogLeader {
     }
 
     /** A plan, a backup and a replacement all take the present version's files for what the buildings run. */
-    private void source(long version, Consumer<Result> answer) {
-        Result files = source(version);
+    private void source(long version, boolean withPlans, Consumer<Result> answer) {
+        Result files = withPlans ? plans(version) : source(version);
         if (isSuccess(files) && version == state.directory().getSiteVersion() && CatalogEpochs.isUnsettled(state)) {
             RunningPlans.whenKnown(host, state, () -> answer.accept(files), answer);
         } else {
             answer.accept(files);
         }
+    }
+
+    private Result plans(long version) {
+        long inForce = state.directory().getSiteVersion();
+        return version == inForce
+                ? reply(CatalogReply.newBuilder()
+                        .setCompiled(SiteChange.newBuilder()
+                                .addAllPlans(state.plans())
+                                .addAllCells(state.book())))
+                : mistakes(List.of(SiteEditor.staleBase(version, inForce)));
     }
 
     private Result source(long version) {

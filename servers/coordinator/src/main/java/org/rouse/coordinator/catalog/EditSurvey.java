@@ -4,12 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.plans.RuleSuccessors;
 import org.rouse.coordinator.plans.StrandedWork;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.proto.Question;
@@ -56,6 +59,8 @@ final class EditSurvey {
             CatalogHost host,
             Loop loop,
             List<PlanChange> changes,
+            RuleSuccessors successors,
+            Map<String, Long> awaitedVersions,
             EditWaivers editWaivers,
             TupleLosses losses,
             Runnable clear,
@@ -63,14 +68,14 @@ final class EditSurvey {
         this.host = host;
         this.loop = loop;
         strandedWork = new StrandedWork(editWaivers.abandonsHolds() ? List.of() : changes);
-        disarming = new DisarmedRules(changes, editWaivers);
+        disarming = new DisarmedRules(changes, successors, editWaivers);
         this.losses = losses;
         this.clear = clear;
         this.refusal = refusal;
-        strandedWork
-                .reseated()
-                .forEach((building, version) ->
-                        questions.add(() -> awaitVersion(building, version, loop.nowUs() + PATIENCE_US)));
+        Map<String, Long> versions = new TreeMap<>(editWaivers.abandonsHolds() ? Map.of() : awaitedVersions);
+        versions.putAll(strandedWork.reseated());
+        versions.forEach((building, version) ->
+                questions.add(() -> awaitVersion(building, version, loop.nowUs() + PATIENCE_US)));
         strandedWork
                 .buildingsWithParts()
                 .forEach(

@@ -23,6 +23,7 @@ import org.rouse.coordinator.plans.LostAddresses;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.RuleMoves;
+import org.rouse.coordinator.plans.RuleSuccessors;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.plans.UnitReplacement;
 import org.rouse.coordinator.proto.CatalogReply;
@@ -160,18 +161,20 @@ final class SiteEditor {
                 return () -> refuse(edit, CatalogLeader.mistakes(objections));
             }
             List<PlanChange> changes = PlanChange.between(plans, draft.compiled.changedPlans());
-            RuleMoves moves = new RuleMoves(plans, changes);
+            RuleSuccessors successors = new RuleSuccessors(changes);
+            RuleMoves moves = new RuleMoves(plans, changes, successors);
             Consumer<Result> refusal = why -> refuse(edit, why);
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
             TupleLosses losses = new TupleLosses(changes, edit.editWaivers, ClusterVersions.of(directory));
-            Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses));
+            MatchCarrier matches = new MatchCarrier(host, changes, successors, ClusterVersions.of(directory), refusal);
+            Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses, matches));
             RenameNotice notice = RenameNotice.newBuilder()
                     .setEdit(edit.id)
                     .setVersion(draft.version)
                     .build();
-            DisableCarrier carrier = new DisableCarrier(host, moves, notice, logging, refusal);
+            DisableCarrier carrier = new DisableCarrier(host, moves, notice, () -> matches.collect(logging), refusal);
             Runnable carrying = () -> {
                 if (!hasAnotherBase(edit, draft.version)) {
                     edit.whenOver.add(carrier::conclude);
@@ -182,8 +185,16 @@ final class SiteEditor {
             };
             draft.summary.addAllWarnings(
                     IdleEdits.of(changes).stream().limit(MOST_IDLE_EDITS).toList());
-            Runnable surveying =
-                    new EditSurvey(host, loop, changes, edit.editWaivers, losses, carrying, refusal)::askNext;
+            Runnable surveying = new EditSurvey(
+                    host,
+                    loop,
+                    changes,
+                    successors,
+                    matches.awaitedVersions(),
+                    edit.editWaivers,
+                    losses,
+                    carrying,
+                    refusal)::askNext;
             return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
@@ -256,6 +267,11 @@ final class SiteEditor {
         return edit.site.getBase() != 0 && edit.site.getBase() != version - 1;
     }
 
+    static String staleBase(long base, long inForce) {
+        return "the change was made against version " + base + ", but version " + inForce
+                + " is in force; plan it again";
+    }
+
     private boolean hasFilesInForce(Edit edit) {
         List<StoredSite> sites = state.sites();
         return !sites.isEmpty() && sites.get(sites.size() - 1).getSource().equals(edit.site.getSource());
@@ -270,7 +286,7 @@ final class SiteEditor {
         }
     }
 
-    private void log(Edit edit, Draft draft, TupleLosses losses) {
+    private void log(Edit edit, Draft draft, TupleLosses losses, MatchCarrier matches) {
         if (stopped) {
             return;
         }
@@ -283,10 +299,7 @@ final class SiteEditor {
             return;
         }
         if (hasAnotherBase(edit, version)) {
-            refuse(
-                    edit,
-                    CatalogLeader.mistakes(List.of("the change was made against version " + edit.site.getBase()
-                            + ", but version " + (version - 1) + " is in force; plan it again")));
+            refuse(edit, CatalogLeader.mistakes(List.of(staleBase(edit.site.getBase(), version - 1))));
             return;
         }
         if (!ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
@@ -303,6 +316,7 @@ final class SiteEditor {
                         .setVersion(version)
                         .setAtUs(loop.wallUs()))
                 .addAllPlans(compiled.changedPlans().stream()
+                        .map(matches::withInheritance)
                         .map(losses::withConsent)
                         .toList())
                 .addAllCells(compiled.book())

@@ -26,14 +26,12 @@ import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
-import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.ConfigurationCheck;
-import org.rouse.shard.state.InterlockIndex;
 
 /**
  * The safety rules that a change of the site would disarm. A rule is disarmed if it goes or loses its priority, if it no longer
@@ -54,7 +52,7 @@ public final class DisarmedRules {
     /** {@code awaitsItsUnit} says that the harm is to a unit that is expected back if it is silent now. */
     private record Threat(String rule, String why, boolean awaitsItsUnit) {}
 
-    public DisarmedRules(List<PlanChange> changes, EditWaivers editWaivers) {
+    public DisarmedRules(List<PlanChange> changes, RuleSuccessors successors, EditWaivers editWaivers) {
         this.editWaivers = editWaivers;
         for (PlanChange change : changes) {
             for (DeviceSpec device : change.before().getDevicesList()) {
@@ -74,8 +72,9 @@ public final class DisarmedRules {
         changes.forEach(
                 change -> change.before().getSafetyRulesList().forEach(rule -> needed.addAll(rule.getDevicesList())));
         changes.forEach(change -> compareDevices(change, needed));
-        compareRules(inForce, changes);
-        changes.forEach(this::compareInterlocks);
+        Map<String, String> newNames = successors.newNames();
+        compareRules(inForce, changes, newNames);
+        compareInterlocks(changes, newNames);
     }
 
     /** A sentence for each rule that is disarmed whatever state the devices are in. */
@@ -141,13 +140,13 @@ public final class DisarmedRules {
                 : "it is installed with its new points";
     }
 
-    /** A rule's successor has its name. Failing that, it is a rule with a new name and all its bags, which succeeds no other. */
-    private void compareRules(List<Rule> inForce, List<PlanChange> changes) {
+    /** A rule's successor is its heir, or has its name. Failing that, it is a rule with a new name and all its bags, which succeeds no other. */
+    private void compareRules(List<Rule> inForce, List<PlanChange> changes, Map<String, String> renamed) {
         Map<String, Set<String>> bagsByRule = new LinkedHashMap<>();
         changes.forEach(
                 change -> safetyRules(change.after()).forEach(rule -> bagsByRule.put(rule.name(), bagsOf(rule))));
         Set<String> newNames = new HashSet<>(bagsByRule.keySet());
-        inForce.forEach(rule -> newNames.remove(rule.name()));
+        inForce.forEach(rule -> newNames.remove(renamed.getOrDefault(rule.name(), rule.name())));
         Map<String, List<String>> rulesByBag = new HashMap<>();
         bagsByRule.forEach((rule, bags) -> bags.forEach(
                 bag -> rulesByBag.computeIfAbsent(bag, any -> new ArrayList<>()).add(rule)));
@@ -160,7 +159,7 @@ public final class DisarmedRules {
                     .stream()
                     .filter(other ->
                             Objects.requireNonNull(bagsByRule.get(other)).containsAll(bags));
-            Set<String> kept = bagsByRule.get(rule.name());
+            Set<String> kept = bagsByRule.get(renamed.getOrDefault(rule.name(), rule.name()));
             if (kept != null) {
                 compareBags(rule, kept, alike);
             } else {
@@ -169,24 +168,21 @@ public final class DisarmedRules {
         }
     }
 
-    /** An interlock lives on under its name, or under another with the same devices. */
-    private void compareInterlocks(PlanChange change) {
-        Set<String> names = new HashSet<>();
-        Set<Set<String>> guarded = new HashSet<>();
-        for (Interlock interlock : InterlockIndex.read(change.after())) {
-            names.add(interlock.name());
-            guarded.add(Set.copyOf(interlock.devices()));
-        }
-        for (Interlock interlock : InterlockIndex.read(change.before())) {
-            if (!names.contains(interlock.name())
-                    && !editWaivers.mayDisarm(interlock.name())
-                    && interlock.devices().stream().noneMatch(this::goesOutOfService)
-                    && !guarded.contains(
-                            interlock.devices().stream().map(this::nameAfter).collect(Collectors.toSet()))) {
-                ended.add("the new site lacks the interlock " + interlock.name() + "; if that is meant, give --disarm "
-                        + interlock.name());
-            }
-        }
+    private void compareInterlocks(List<PlanChange> changes, Map<String, String> newRuleNames) {
+        List<PlanChange> guarded = changes.stream()
+                .filter(change -> change.before().getInterlocksCount() > 0)
+                .toList();
+        Set<Long> units = changes.stream()
+                .filter(change -> !guarded.isEmpty() && !change.keepsEveryDevice())
+                .flatMap(change -> change.after().getDevicesList().stream())
+                .filter(device -> !device.getOutOfService())
+                .map(Units::hardwareId)
+                .collect(Collectors.toSet());
+        guarded.stream()
+                .flatMap(change -> new WeakenedInterlocks(change, units, newRuleNames).names().stream())
+                .filter(name -> !editWaivers.mayDisarm(name))
+                .forEach(name -> ended.add("the new site lacks the interlock " + name
+                        + ", or allows some of what it forbids; if that is meant, give --disarm " + name));
     }
 
     /** Where names shift along a row of units, a template's rule for another name takes the unit over. */

@@ -229,17 +229,18 @@ public final class PlanCompiler {
 
     private void addBags() {
         for (StoreBag bag : site.bags()) {
-            StoreBagSpec.Builder spec = plan(Names.building(bag.name()))
-                    .addBagsBuilder()
-                    .setName(bag.name())
-                    .addAllHolds(bag.holds().stream().map(Protos::data).toList());
+            plan(Names.building(bag.name())).addBags(spec(bag));
             if (site.needsVersion4(bag)) {
                 plan(Names.building(bag.name())).setHasSequences(true);
             }
-            if (bag.derivation() != null) {
-                spec.setDerivation(Derivations.spec(bag.derivation()));
-            }
         }
+    }
+
+    static StoreBagSpec spec(StoreBag bag) {
+        StoreBagSpec.Builder spec = StoreBagSpec.newBuilder()
+                .setName(bag.name())
+                .addAllHolds(bag.holds().stream().map(Protos::data).toList());
+        return (bag.derivation() == null ? spec : spec.setDerivation(Derivations.spec(bag.derivation()))).build();
     }
 
     private void addRules() {
@@ -293,6 +294,10 @@ public final class PlanCompiler {
         List<StoredPlan> changed = new ArrayList<>();
         plans.forEach((building, plan) -> {
             BuildingPlan before = earlier.get(building);
+            if (before != null && before.hasInheritance()) {
+                // Its shard may not have installed that plan yet, and may skip it.
+                plan.setInheritance(before.getInheritance());
+            }
             if (before == null
                     || !before.equals(plan.setVersion(before.getVersion()).build())) {
                 changed.add(Compression.pack(plan.setVersion(version).build()));

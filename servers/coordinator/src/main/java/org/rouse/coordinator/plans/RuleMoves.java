@@ -1,7 +1,9 @@
 package org.rouse.coordinator.plans;
 
+import static org.rouse.coordinator.plans.PlannedRule.template;
+import static org.rouse.coordinator.plans.PlannedRule.zone;
+
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
@@ -35,12 +38,18 @@ public final class RuleMoves {
     private final Set<String> losers = new HashSet<>();
     /** The rules of the new site that carry on one of the old, under another name or in another home. */
     private final Map<Placed, Set<Placed>> heirs = new HashMap<>();
-    /** By template, the rules that are new and carry on no other. */
-    private final Map<String, List<Placed>> newcomers = new HashMap<>();
+    /** For each rule that goes with no heir, a new one that carries on no other and may be that. */
+    private final Map<Placed, String> doubts = new LinkedHashMap<>();
+
+    /** The templates that have taken over another's rules and no others, by its name. */
+    private final Map<String, Set<String>> templateHeirs = new HashMap<>();
+
+    /** The templates that have none of their rules left. */
+    private final Set<String> emptiedTemplates = new HashSet<>();
     /** By template, the rules that are in the new site and were not in the old, in that home. */
     private final Map<String, List<Placed>> arrivals = new HashMap<>();
 
-    public RuleMoves(List<StoredPlan> earlierPlans, List<PlanChange> changes) {
+    public RuleMoves(List<StoredPlan> earlierPlans, List<PlanChange> changes, RuleSuccessors successors) {
         Map<String, BuildingPlan> plans = new TreeMap<>();
         Map<String, BuildingPlan> unpacked = new HashMap<>();
         changes.forEach(change -> unpacked.put(change.after().getBuilding(), change.before()));
@@ -74,8 +83,8 @@ public final class RuleMoves {
             boolean givesUpItsName = !homesAfter.containsKey(rule) || takenOver.contains(zone(rule));
             // A zone that keeps some of its devices keeps its order, which also follows any plant that leaves it.
             boolean stays = homesAfter.containsKey(rule) && lasting.contains(zone(rule));
-            Set<String> successors = (stays ? zonesOfActuators : zones).getOrDefault(zone(rule), Set.of());
-            for (String zone : givesUpItsName ? successors : Set.<String>of()) {
+            Set<String> newZones = (stays ? zonesOfActuators : zones).getOrDefault(zone(rule), Set.of());
+            for (String zone : givesUpItsName ? newZones : Set.<String>of()) {
                 String heir = template(rule) + ":" + zone;
                 if (homesAfter.containsKey(heir) && (!homesBefore.containsKey(heir) || zones.containsKey(zone))) {
                     inherit(rule, heir);
@@ -85,7 +94,8 @@ public final class RuleMoves {
                 }
             }
         });
-        followNewNames(before, plans.values());
+        followNewNames(successors.newNames());
+        followTemplates();
         heirs.keySet().forEach(rule -> losers.add(rule.home));
         homesBefore.forEach((rule, home) -> {
             if (!home.equals(homesAfter.get(rule))) {
@@ -98,37 +108,58 @@ public final class RuleMoves {
             if (!home.equals(homesBefore.get(rule))) {
                 arrivals.computeIfAbsent(template(rule), any -> new ArrayList<>())
                         .add(placed);
-                if (!inheriting.contains(placed)) {
-                    newcomers
-                            .computeIfAbsent(template(rule), any -> new ArrayList<>())
-                            .add(placed);
-                }
+            }
+        });
+        successors.possibleHeirs().forEach((rule, candidates) -> {
+            if (!heirs.containsKey(placedBefore(rule))) {
+                candidates.stream()
+                        .flatMap(List::stream)
+                        .filter(candidate -> !inheriting.contains(placedAfter(candidate)))
+                        .findFirst()
+                        .ifPresent(candidate -> doubts.put(placedBefore(rule), candidate));
             }
         });
     }
 
-    /** A rule that goes is carried on by a new one that differs only in its name, or in its template's. */
-    private void followNewNames(Collection<BuildingPlan> before, Collection<BuildingPlan> after) {
-        Map<String, List<String>> added = byZoneAndLines(after, homesBefore.keySet());
-        byZoneAndLines(before, homesAfter.keySet())
-                .forEach((lines, rules) -> rules.forEach(
-                        rule -> added.getOrDefault(lines, List.of()).forEach(heir -> inherit(rule, heir))));
+    /** A rule that has its old name and carries on no other may be the edited rule, and its heir a copy. So the order holds for both. */
+    private void followNewNames(Map<String, String> newNames) {
+        Set<String> taken = Set.copyOf(newNames.values());
+        newNames.forEach((rule, heir) -> {
+            inherit(rule, heir);
+            if (homesAfter.containsKey(rule)
+                    && !taken.contains(rule)
+                    && zone(rule).equals(zone(heir))) {
+                inherit(rule, rule);
+            }
+        });
     }
 
-    private static Map<String, List<String>> byZoneAndLines(Collection<BuildingPlan> plans, Set<String> leftOut) {
-        return plans.stream()
-                .flatMap(plan -> plan.getRulesList().stream())
-                .filter(text -> !leftOut.contains(name(text)))
-                .collect(Collectors.groupingBy(
-                        text -> zone(name(text)) + text.substring(text.indexOf('\n')),
-                        TreeMap::new,
-                        Collectors.mapping(RuleMoves::name, Collectors.toList())));
+    private void followTemplates() {
+        Map<String, Set<String>> sources = new TreeMap<>();
+        homesBefore.keySet().forEach(rule -> heirs.getOrDefault(placedBefore(rule), Set.of(placedAfter(rule))).stream()
+                .filter(heir -> homesAfter.containsKey(heir.rule))
+                .forEach(heir -> sources.computeIfAbsent(template(heir.rule), any -> new HashSet<>())
+                        .add(template(rule))));
+        Set<String> templates = homesBefore.keySet().stream()
+                .filter(rule -> !zone(rule).isEmpty())
+                .map(PlannedRule::template)
+                .collect(Collectors.toSet());
+        sources.forEach((heir, from) -> {
+            String source = from.iterator().next();
+            if (from.size() == 1 && !source.equals(heir) && templates.contains(source)) {
+                templateHeirs.computeIfAbsent(source, any -> new TreeSet<>()).add(heir);
+                if (!sources.getOrDefault(source, Set.of()).contains(source)) {
+                    emptiedTemplates.add(source);
+                }
+            }
+        });
     }
 
     /** Where there may be an order that matters. */
     public NavigableSet<String> buildings() {
         NavigableSet<String> buildings = new TreeSet<>();
         heirs.keySet().forEach(rule -> buildings.add(rule.home));
+        doubts.keySet().forEach(rule -> buildings.add(rule.home));
         homesBefore.forEach((rule, home) -> {
             if (arrivals.containsKey(template(rule))) {
                 buildings.add(home);
@@ -142,7 +173,7 @@ public final class RuleMoves {
         return losers.contains(building);
     }
 
-    /** The building's rules whose heirs an order that is given to every shard, under the old name, would not reach. */
+    /** The building's rules and templates whose heirs an order that is given to every shard, under the old name, would not reach. */
     public List<String> outOfReach(String building) {
         return heirs.entrySet().stream()
                 .filter(rule -> rule.getKey().home.equals(building)
@@ -150,23 +181,36 @@ public final class RuleMoves {
                                 .anyMatch(heir ->
                                         !heir.rule.equals(rule.getKey().rule) || !buildingsBefore.contains(heir.home)))
                 .map(rule -> rule.getKey().rule)
+                .flatMap(rule ->
+                        emptiedTemplates.contains(template(rule)) ? Stream.of(rule, template(rule)) : Stream.of(rule))
+                .distinct()
                 .sorted()
                 .toList();
     }
 
-    /** The rules of the new site that an order in this building has to be given to afresh. */
+    /** The rules and templates of the new site that an order in this building has to be given to afresh. */
     public List<Placed> escaping(String building, String order) {
         List<Placed> rules = new ArrayList<>(heirs.getOrDefault(new Placed(order, building), Set.of()));
         arrivals.getOrDefault(order, List.of()).stream()
                 .filter(rule -> !rule.home.equals(building) && !rules.contains(rule))
                 .forEach(rules::add);
+        Set<String> templates = templateHeirs.getOrDefault(order, Set.of());
         heirs.forEach((rule, itsHeirs) -> {
             if (rule.home.equals(building) && template(rule.rule).equals(order)) {
                 itsHeirs.stream()
-                        .filter(heir -> !template(heir.rule).equals(order) && !rules.contains(heir))
+                        .filter(heir -> !template(heir.rule).equals(order)
+                                && !templates.contains(template(heir.rule))
+                                && !rules.contains(heir))
                         .forEach(rules::add);
             }
         });
+        if (!templates.isEmpty()) {
+            homesAfter.entrySet().stream()
+                    .map(rule -> new Placed(template(rule.getKey()), rule.getValue()))
+                    .filter(template -> templates.contains(template.rule))
+                    .distinct()
+                    .forEach(rules::add);
+        }
         return rules;
     }
 
@@ -179,16 +223,18 @@ public final class RuleMoves {
                 .ifPresent(rule -> obstacles.add(order + " is disabled, and " + rule.rule
                         + " would run in the new building " + rule.home
                         + "; first add that building with nothing but a bag, or enable the rule"));
-        List<Placed> added = newcomers.getOrDefault(template(order), List.of());
-        if (building.equals(homesBefore.get(order))
-                && !homesAfter.containsKey(order)
-                && !heirs.containsKey(new Placed(order, building))
-                && !added.isEmpty()) {
-            obstacles.add(order + " is disabled, and would be removed while "
-                    + added.get(0).rule
-                    + " is added, which may be the same place; give its devices their hardware_id if they are renamed,"
-                    + " or remove and add in two steps, or enable the rule");
-        }
+        Set<String> covered = new HashSet<>(templateHeirs.getOrDefault(order, Set.of()));
+        covered.add(order);
+        doubts.entrySet().stream()
+                .filter(doubt -> doubt.getKey().home.equals(building)
+                        && Names.standsFor(order, doubt.getKey().rule)
+                        && !covered.contains(template(doubt.getValue())))
+                .findFirst()
+                .ifPresent(
+                        doubt -> obstacles.add(
+                                doubt.getKey().rule + " is disabled, and would be removed while " + doubt.getValue()
+                                        + " is added, which may be the same place or rule; give its devices their hardware_id if they are renamed,"
+                                        + " or rename it in an edit of its own, or remove and add in two steps, or enable the rule"));
         return obstacles;
     }
 
@@ -196,9 +242,13 @@ public final class RuleMoves {
     Set<String> disabledBy(Map<String, List<String>> orders) {
         Set<String> rules = new HashSet<>();
         orders.forEach((building, names) -> names.forEach(order -> {
-            escaping(building, order).forEach(rule -> rules.add(rule.rule));
+            List<String> ended = outOfReach(building);
+            Set<String> carried =
+                    escaping(building, order).stream().map(Placed::rule).collect(Collectors.toSet());
             homesAfter.forEach((rule, home) -> {
-                if (home.equals(building) && Names.standsFor(order, rule)) {
+                if ((home.equals(building) && Names.standsFor(order, rule) && !ended.contains(order))
+                        || carried.contains(rule)
+                        || carried.contains(template(rule))) {
                     rules.add(rule);
                 }
             });
@@ -207,8 +257,15 @@ public final class RuleMoves {
     }
 
     private void inherit(String rule, String heir) {
-        heirs.computeIfAbsent(new Placed(rule, homesBefore.getOrDefault(rule, "")), any -> new LinkedHashSet<>())
-                .add(new Placed(heir, homesAfter.getOrDefault(heir, "")));
+        heirs.computeIfAbsent(placedBefore(rule), any -> new LinkedHashSet<>()).add(placedAfter(heir));
+    }
+
+    private Placed placedBefore(String rule) {
+        return new Placed(rule, homesBefore.getOrDefault(rule, ""));
+    }
+
+    private Placed placedAfter(String rule) {
+        return new Placed(rule, homesAfter.getOrDefault(rule, ""));
     }
 
     /** A unit that goes from a/lab/fan to b/lab/fan says so of that name, of a/lab and of a. */
@@ -251,22 +308,10 @@ public final class RuleMoves {
     }
 
     private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
-        plan.getRulesList().forEach(text -> homes.put(name(text), plan.getBuilding()));
-    }
-
-    private static String name(String text) {
-        return text.substring("rule ".length(), text.indexOf('\n'));
+        PlannedRule.allOf(plan).forEach(rule -> homes.put(rule.name(), rule.home()));
     }
 
     private static String parent(String name) {
         return name.substring(0, Math.max(0, name.lastIndexOf('/')));
-    }
-
-    private static String template(String rule) {
-        return rule.contains(":") ? rule.substring(0, rule.indexOf(':')) : rule;
-    }
-
-    private static String zone(String rule) {
-        return rule.contains(":") ? rule.substring(rule.indexOf(':') + 1) : "";
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.WiredSpecs;
@@ -16,10 +17,11 @@ import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.site.Site;
 
-/** What the catalog would make of a change from one site to another, worked out without a cluster. */
+/** What the catalog would make of a change of the site, worked out as it would, but away from the cluster. */
 public final class SiteChangePreview {
     private final List<PlanChange> changes;
     private final StrandedWork strandedWork;
+    private final RuleSuccessors successors;
     private final RuleMoves moves;
     private final Map<String, String> renames = new HashMap<>();
     private final Set<String> names = new HashSet<>();
@@ -27,14 +29,22 @@ public final class SiteChangePreview {
     private final List<String> otherPoints = new ArrayList<>();
     private final List<String> otherSettings = new ArrayList<>();
 
-    /** {@code units} are those of the devices in force that have been replaced. */
+    /** For a catalog that cannot say what it has compiled. {@code units} are those of the devices in force that have been replaced. */
     public SiteChangePreview(Site before, Site after, List<Unit> units) {
-        CompiledSite first = PlanCompiler.compile(before, 1, List.of(), List.of(), units);
-        List<StoredPlan> changed = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of())
-                .changedPlans();
-        changes = PlanChange.between(first.changedPlans(), changed);
+        this(compiled(before, units), after);
+    }
+
+    /** {@code running} has every building's plan, and the address book. */
+    public SiteChangePreview(SiteChange running, Site after) {
+        List<StoredPlan> plans = running.getPlansList();
+        long version = plans.stream().mapToLong(StoredPlan::getVersion).max().orElse(0) + 1;
+        changes = PlanChange.between(
+                plans,
+                PlanCompiler.compile(after, version, plans, running.getCellsList(), List.of())
+                        .changedPlans());
         strandedWork = new StrandedWork(changes);
-        moves = new RuleMoves(first.changedPlans(), changes);
+        successors = new RuleSuccessors(changes);
+        moves = new RuleMoves(plans, changes, successors);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
         List<PlanChange> refits =
                 changes.stream().filter(change -> !change.keepsEveryDevice()).toList();
@@ -51,6 +61,18 @@ public final class SiteChangePreview {
                 compare(was, device);
             }
         }
+    }
+
+    private static SiteChange compiled(Site site, List<Unit> units) {
+        CompiledSite first = PlanCompiler.compile(site, 1, List.of(), List.of(), units);
+        return SiteChange.newBuilder()
+                .addAllPlans(first.changedPlans())
+                .addAllCells(first.book())
+                .build();
+    }
+
+    public RuleSuccessors ruleSuccessors() {
+        return successors;
     }
 
     public List<PlanChange> changes() {

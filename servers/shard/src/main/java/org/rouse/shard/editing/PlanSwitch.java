@@ -8,13 +8,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Interlock;
+import org.rouse.shard.firing.MovingRules;
 import org.rouse.shard.home.ParcelReceiver;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
@@ -24,6 +27,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.DeviceSuccessors;
+import org.rouse.shard.state.Inheritances;
 import org.rouse.shard.state.InterlockIndex;
 import org.rouse.shard.state.Plan;
 
@@ -142,7 +146,11 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
         BuildingPlan plan = next.kept.settle(context);
         participant.devices().rename(next.renames);
         List<String> newcomers = newcomers(next);
+        Inheritance inheritance = Inheritances.of(plan, context.plan().source().getVersion());
         context.log().record(Fact.newBuilder().setInstalled(plan).setRenamesHealth(!next.renames.isEmpty()));
+        inheritance.getArrivalsList().stream()
+                .filter(arrival -> context.plan().rules().containsKey(arrival.getRule()))
+                .forEach(arrival -> MovingRules.takeUp(context, arrival));
         for (String device : newcomers) {
             // The last word of a unit that had this name before must not pass for the new one's.
             if (context.state().device(device).loggedSample() > 0) {
@@ -180,6 +188,10 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
                 bags.add(device.getName());
             }
         }
+        Inheritances.of(plan, old.source().getVersion()).getBagsList().stream()
+                .flatMap(heir -> Stream.of(heir.getFrom(), heir.getTo()))
+                .filter(old::owns)
+                .forEach(bags::add);
         Set<Interlock> inForce = new HashSet<>(old.interlocks().all());
         InterlockIndex.read(plan).stream()
                 .filter(interlock -> !inForce.contains(interlock))

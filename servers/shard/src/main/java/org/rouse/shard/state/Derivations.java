@@ -44,7 +44,7 @@ public final class Derivations {
         return spec.build();
     }
 
-    static Derivation read(DerivationSpec spec) {
+    public static Derivation read(DerivationSpec spec) {
         return switch (spec.getKindCase()) {
             case AGGREGATE -> {
                 DerivationSpec.OfAggregate aggregate = spec.getAggregate();

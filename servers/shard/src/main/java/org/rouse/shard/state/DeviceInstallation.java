@@ -64,6 +64,9 @@ final class DeviceInstallation {
         if (before == null && !spec.getReturning()) {
             device.leftStanding = List.of();
         }
+        if (before == null) {
+            DroppedOutputs.takeBack(state, spec);
+        }
         if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
             device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
             state.shardBags.bags.putIfAbsent(name, new IndexedBag());

@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.rules.Names;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -18,6 +20,9 @@ import org.rouse.tuples.Value;
  * nothing: otherwise the rollback of a slip would stop a running fan.
  */
 final class DroppedOutputs {
+    /** The cluster version from which a unit finds its commands under any name. */
+    private static final int BY_UNIT_VERSION = 5;
+
     private DroppedOutputs() {}
 
     /** Call it while the bags are still those of the old plan. */
@@ -31,8 +36,26 @@ final class DroppedOutputs {
                         .map(Entry::tuple)
                         .filter(tuple -> old.role(before.getName(), tuple) == PointSpec.Role.ACTUATOR);
                 device.leftStanding = newest(device.leftStanding.stream(), commands);
+                if (after == null && state.factVersion >= BY_UNIT_VERSION && !device.leftStanding.isEmpty()) {
+                    state.devices.computeIfAbsent(nameOfUnit(before), any -> DeviceState.unheard()).leftStanding =
+                            device.leftStanding;
+                }
             }
         }
+    }
+
+    /** A unit that comes back has its own last commands, whatever it was called and whoever has had its name since. */
+    static void takeBack(ShardState state, DeviceSpec device) {
+        DeviceState left = state.devices.get(nameOfUnit(device));
+        if (left != null && !left.leftStanding.isEmpty()) {
+            state.device(device.getName()).leftStanding = left.leftStanding;
+            left.leftStanding = List.of();
+        }
+    }
+
+    /** What snapshots and backups call a unit that has left the site. No device can have this name. */
+    private static String nameOfUnit(DeviceSpec device) {
+        return Names.building(device.getName()) + "/(unit " + Long.toHexString(Units.hardwareId(device)) + ")";
     }
 
     static void writeTo(ShardState state, BuildingImage.Oversight.Builder oversight) {

@@ -5,16 +5,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Tuple;
 
 /** Moves a shard to a new version of the site. Bags, devices and rules that stay keep their state. */
 final class Installation {
     private Installation() {}
 
     static void install(ShardState state, Plan plan, boolean renamesHealth) {
+        Inheritance inheritance =
+                Inheritances.of(plan.source(), state.plan.source().getVersion());
+        Map<String, List<Tuple>> inherited = Inheritances.tuples(state, inheritance);
+        Inheritances.moveRules(state, inheritance, plan);
         Map<String, IndexedBag> followed = new HashMap<>();
         if (state.factVersion >= 3) {
             state.highest = UnitCounters.highest(state);
@@ -43,11 +49,13 @@ final class Installation {
         state.pasts.keepOnly(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
-            if (state.shardBags.bag(bag.getName()) == null) {
+            if (state.shardBags.bag(bag.getName()) == null || inherited.containsKey(bag.getName())) {
                 state.shardBags.reset(bag.getName().intern());
-                for (int index = 0; index < bag.getHoldsCount(); index++) {
-                    state.shardBags.add(
-                            bag.getName(), new Entry(firstId(plan, index), Protos.tuple(bag.getHolds(index))));
+                List<Tuple> first = inherited.getOrDefault(
+                        bag.getName(),
+                        bag.getHoldsList().stream().map(Protos::tuple).toList());
+                for (int index = 0; index < first.size(); index++) {
+                    state.shardBags.add(bag.getName(), new Entry(firstId(plan, index), first.get(index)));
                 }
             }
         }

@@ -118,7 +118,7 @@ record ChangeImpact(
                         .flatMap(device -> strandedWork.amongEvents(device, points(client.read(device, null))).stream())
                         .toList(),
                 preview.strandedOrders(disabled(status)),
-                disarmed(new DisarmedRules(preview.changes(), EditWaivers.NONE), client),
+                disarmed(new DisarmedRules(preview.changes(), preview.ruleSuccessors(), EditWaivers.NONE), client),
                 lost(new TupleLosses(preview.changes(), EditWaivers.NONE, status.clusterVersion()), client));
     }
 

@@ -9,18 +9,22 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
+import org.rouse.coordinator.plans.RuleSuccessors;
+import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -60,17 +64,55 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
      * @param renames the new names of the devices that keep their bags, by the old
      * @param disabled the rules of the new site that would be disabled
      * @param mismatched the devices whose points would no longer be the site's
+     * @param forebears the rules whose matches go to other rules, by the names of those
+     * @param bereft the rules that lose their matches even if their texts stay
      */
-    record Before(@Nullable Site site, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
+    record Before(
+            @Nullable Site site,
+            Map<String, String> renames,
+            Set<String> disabled,
+            Set<String> mismatched,
+            Map<String, Rule> forebears,
+            Set<String> bereft) {
         static final Before NOTHING = new Before(null, Map.of(), Set.of(), Set.of());
+
+        Before(@Nullable Site site, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
+            this(site, renames, disabled, mismatched, Map.of(), Set.of());
+        }
+
+        /** {@code orders} has the names that are disabled, by building. */
+        static Before of(Site site, SiteChangePreview preview, Map<String, List<String>> orders, int clusterVersion) {
+            Map<String, Rule> forebears = new LinkedHashMap<>();
+            Set<String> bereft = new HashSet<>();
+            boolean carries = clusterVersion >= RuleSuccessors.VERSION;
+            preview.ruleSuccessors().same().forEach((rule, heir) -> {
+                if (carries) {
+                    forebears.put(heir.name(), rule.parsed());
+                }
+                if (carries || !rule.home().equals(heir.home())) {
+                    bereft.add(rule.name());
+                }
+            });
+            return new Before(
+                    site,
+                    preview.renames(),
+                    preview.disabledRules(orders),
+                    Set.copyOf(preview.otherPoints()),
+                    forebears,
+                    bereft);
+        }
     }
 
     static Forecast of(
             Site site, SiteDifference difference, Before before, Instant when, Function<String, List<Tuple>> reader) {
         Set<Rule> old = new HashSet<>(before.site == null ? List.of() : before.site.rules());
-        Predicate<Rule> keepsItsMatch = rule -> old.contains(rule) || old.contains(Owners.removedFrom(rule));
+        Predicate<Rule> keepsItsMatch = rule -> before.forebears.containsKey(rule.name())
+                || (!before.bereft.contains(rule.name())
+                        && (old.contains(rule) || old.contains(Owners.removedFrom(rule))));
+        UnaryOperator<Rule> forebear = rule -> before.forebears.getOrDefault(rule.name(), rule);
         Set<String> names = new HashSet<>(difference.rules().added());
         names.addAll(difference.rules().changed());
+        names.addAll(before.bereft);
         Map<String, String> formerNames = new HashMap<>();
         before.renames.forEach((from, to) -> formerNames.put(to, from));
         Map<String, List<Tuple>> derived =
@@ -100,7 +142,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                         .flatMap(Forecast::watched)
                         .filter(bag -> !fresh.containsKey(bag))
                         .map(bag -> formerNames.getOrDefault(bag, bag)),
-                rules.stream().filter(keepsItsMatch).flatMap(Forecast::watched));
+                rules.stream().filter(keepsItsMatch).map(forebear).flatMap(Forecast::watched));
         Map<String, List<Tuple>> now = readAll(asked, reader);
         Map<String, List<Tuple>> after = new HashMap<>(now);
         after.replaceAll(health::after);
@@ -112,7 +154,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
             Map<String, Value> match = match(rule, contents);
             boolean isNew = match != null
                     && !(keepsItsMatch.test(rule)
-                            && match.equals(match(rule, bag -> now.getOrDefault(bag, List.of()))));
+                            && match.equals(match(forebear.apply(rule), bag -> now.getOrDefault(bag, List.of()))));
             boolean acts = isNew && !rule.watchOnly() && !before.disabled.contains(rule.name());
             if (acts) {
                 acting.add(rule);

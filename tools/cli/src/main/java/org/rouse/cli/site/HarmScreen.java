@@ -11,6 +11,7 @@ import org.rouse.client.Waivers;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.site.ModbusLink;
 import org.rouse.site.Site;
@@ -38,10 +39,12 @@ final class HarmScreen {
         }
         long judged = base == 0 ? status.siteVersion() : base;
         Site inForce = SiteLoader.loadStored(SiteFiles.of(client.source(judged)));
-        List<PlanChange> changes = ChangeImpact.preview(inForce, site, client).changes();
+        SiteChangePreview preview = ChangeImpact.preview(inForce, site, client);
+        List<PlanChange> changes = preview.changes();
         EditWaivers editWaivers = new EditWaivers(waivers.abandonsHolds(), waivers.disarm(), waivers.dropTuples());
         List<String> harms = Stream.concat(
-                        ChangeImpact.disarmed(new DisarmedRules(changes, editWaivers), client).stream(),
+                        ChangeImpact.disarmed(new DisarmedRules(changes, preview.ruleSuccessors(), editWaivers), client)
+                                .stream(),
                         ChangeImpact.lost(new TupleLosses(changes, editWaivers, status.clusterVersion()), client)
                                 .stream())
                 .toList();

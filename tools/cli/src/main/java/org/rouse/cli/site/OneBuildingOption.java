@@ -35,17 +35,17 @@ final class OneBuildingOption {
         if (version == 0) {
             throw Exit.badInput("the cluster has no site yet; apply the first without --building");
         }
-        SiteFiles inForce = SiteFiles.of(client.source(version));
-        Site before = SiteLoader.loadStored(inForce);
-        if (!SiteLoader.load(files).buildings().contains(only)
-                && !before.buildings().contains(only)) {
+        SiteInForce inForce = SiteInForce.fetch(version, client);
+        Site before = inForce.site();
+        Site edited = SiteLoader.load(files);
+        if (!edited.buildings().contains(only) && !before.buildings().contains(only)) {
             throw Exit.badInput(
                     "there is no building " + Names.quoted(only) + Names.suggestion(only, before.buildings()));
         }
-        SiteFiles staged = StagedRules.of(inForce, version, files, only);
+        SiteFiles staged = StagedRules.of(inForce.files(), version, files, only);
         Site after = SiteLoader.load(staged);
         List<String> others = Stream.concat(
-                        ChangeImpact.preview(before, after, client).changes().stream()
+                        inForce.preview(after, client).changes().stream()
                                 .map(change -> change.after().getBuilding()),
                         after.buildings().stream()
                                 .filter(name -> !before.residence(name).equals(after.residence(name))))
@@ -56,7 +56,11 @@ final class OneBuildingOption {
             throw Exit.badInput(
                     "this would also change " + Output.count(others.size(), "other building") + ", such as "
                             + others.get(0)
-                            + ", through the tables or a rule that spans buildings; apply that part by itself, without --building");
+                            + ", through the tables, a rule that spans buildings, or a text that this release reads differently; apply that part by itself, without --building");
+        }
+        String objection = BuildingBounds.objection(before, after, edited, only);
+        if (objection != null) {
+            throw Exit.badInput(objection + "; apply that part by itself, without --building");
         }
         return new Edit(staged, version);
     }

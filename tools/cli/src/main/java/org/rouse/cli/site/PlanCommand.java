@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
@@ -48,12 +47,13 @@ public final class PlanCommand implements Callable<Integer> {
     private Output output;
 
     private record InForce(
-            RouseClient client, Status status, @Nullable Site site) {}
+            RouseClient client, Status status, @Nullable SiteInForce site) {}
 
     private record Plan(
             long base,
             SiteDifference difference,
             ChangeImpact changeImpact,
+            List<String> carriedOn,
             Commissioning needSecrets,
             Forecast forecast,
             RadioOutlook radio,
@@ -73,25 +73,23 @@ public final class PlanCommand implements Callable<Integer> {
         long base = status.siteVersion();
         SiteFiles files = reach.edit(written, base, client).files();
         Site site = files.equals(written) ? whole : SiteLoader.load(files);
-        Site inForce = fetching.get().site;
+        SiteInForce running = fetching.get().site;
+        Site inForce = running == null ? null : running.site();
         Supplier<RadioOutlook> radio = ParallelRequests.meanwhile(() -> RadioOutlook.of(site, status, client));
         Supplier<HeartbeatCost> heartbeats = ParallelRequests.meanwhile(() -> HeartbeatCost.of(inForce, site));
         Supplier<HoldOutlook> holds = ParallelRequests.meanwhile(() -> HoldOutlook.of(site));
-        SiteChangePreview preview = inForce == null ? null : ChangeImpact.preview(inForce, site, client);
+        SiteChangePreview preview = running == null ? null : running.preview(site, client);
         SiteDifference difference =
                 SiteDifference.of(inForce, site, preview == null ? List.of() : IdleEdits.of(preview.changes()));
         ChangeImpact changeImpact = preview == null ? ChangeImpact.NONE : ChangeImpact.of(preview, status, client);
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
-                : new Forecast.Before(
-                        inForce,
-                        preview.renames(),
-                        preview.disabledRules(ChangeImpact.disabled(status)),
-                        Set.copyOf(preview.otherPoints()));
+                : Forecast.Before.of(inForce, preview, ChangeImpact.disabled(status), status.clusterVersion());
         Plan plan = new Plan(
                 base,
                 difference,
                 changeImpact,
+                List.copyOf(before.forebears().keySet()),
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
                 radio.get(),
@@ -109,8 +107,7 @@ public final class PlanCommand implements Callable<Integer> {
         RouseClient client = cluster.client();
         Status status = client.status();
         long version = status.siteVersion();
-        return new InForce(
-                client, status, version == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(version))));
+        return new InForce(client, status, version == 0 ? null : SiteInForce.fetch(version, client));
     }
 
     private String text(Plan plan) {
@@ -138,6 +135,7 @@ public final class PlanCommand implements Callable<Integer> {
             return String.join("\n", lines);
         }
         list(lines, "Renames", "device", plan.changeImpact.renamed());
+        list(lines, "Keeps its match and timers under new names", "rule", plan.carriedOn);
         list(
                 lines,
                 "Takes no part until it is installed with its new points",

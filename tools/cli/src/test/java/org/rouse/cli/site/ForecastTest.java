@@ -23,13 +23,19 @@ class ForecastTest {
     private static final Site BEFORE = labs("h/a", "h/b");
 
     @Test
-    void aRenamedLabKeepsItsReadingsSoItsRuleFires() {
+    void beforeClusterVersion5ARenamedLabKeepsItsReadingsSoItsRuleFires() {
         assertThat(firing(labs("h/c", "h/b"), List.of())).containsExactly("purge:h/c");
     }
 
     @Test
-    void anUnchangedRuleFiresIfItsNamePassesToADeviceThatMatches() {
+    void beforeClusterVersion5AnUnchangedRuleFiresIfItsNamePassesToADeviceThatMatches() {
         assertThat(firing(labs("h/b", "h/a"), List.of())).containsExactly("purge:h/b");
+    }
+
+    @Test
+    void aRuleWhoseMatchFollowsItsLabDoesNotFire() {
+        assertThat(firing(labs("h/c", "h/b"), List.of(), 5)).isEmpty();
+        assertThat(firing(labs("h/b", "h/a"), List.of(), 5)).isEmpty();
     }
 
     @Test
@@ -153,9 +159,12 @@ class ForecastTest {
     }
 
     private static List<String> firing(Site after, List<String> disabled) {
+        return firing(after, disabled, 4);
+    }
+
+    private static List<String> firing(Site after, List<String> disabled, int clusterVersion) {
         SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
-        Forecast.Before before =
-                new Forecast.Before(BEFORE, preview.renames(), preview.disabledRules(Map.of("h", disabled)), Set.of());
+        Forecast.Before before = Forecast.Before.of(BEFORE, preview, Map.of("h", disabled), clusterVersion);
         Map<String, List<Tuple>> bags = Map.of(
                 "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));

@@ -1,0 +1,54 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.site.SiteFiles;
+
+/** The rule runs in b1, and in b2 while that is kept at another site. */
+class MovedRuleTest {
+    private static final String RULE =
+            "bag b2/mode holds (1)\nrule r; %s; rd clock (%s); do; put b1/notes (%s); rd b2/mode (1); end";
+    private static final String ALWAYS = "\"year\", > 1900";
+
+    @Test
+    void aMatchThatHasFiredDoesNotFireAgainOnTheWayThereOrBack() {
+        SiteFiles site = Sites.of(2, RULE.formatted("when", ALWAYS, 1));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);
+
+        for (String row : List.of("b2,north,", "b2,,", "b2,south,")) {
+            operator.waitS(20);
+            assertThat(operator.notes(1, "b1")).isEqualTo(1);
+            operator.apply(1, Sites.kept(site, row));
+        }
+    }
+
+    @Test
+    void aTimerRunsOn() {
+        SiteFiles site = Sites.of(2, RULE.formatted("when for 100s", ALWAYS, 1));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);
+        operator.waitS(50);
+
+        operator.apply(1, Sites.kept(site, "b2,north,"));
+
+        operator.waitS(30);
+        assertThat(operator.notes(1, "b1")).isZero();
+        operator.waitS(35);
+        assertThat(operator.notes(1, "b1")).isEqualTo(1);
+    }
+
+    @Test
+    void aRestRunsOn() {
+        SiteFiles site = Sites.of(2, RULE.formatted("at most every 200s; when", "\"minute\", ?m", "?m"));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);
+        operator.waitS(100);
+
+        operator.apply(1, Sites.kept(site, "b2,north,"));
+
+        operator.waitS(70);
+        assertThat(operator.notes(1, "b1")).isEqualTo(1);
+        operator.waitS(50);
+        assertThat(operator.notes(1, "b1")).isEqualTo(2);
+    }
+}
