@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,11 +16,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.rouse.cli.terminal.Answers;
+import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.client.Answer;
 import org.rouse.client.Audit;
+import org.rouse.client.Page;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Trends;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Setting;
 import org.rouse.sequences.ReplayRun;
@@ -29,12 +34,19 @@ import org.rouse.tuples.Tuple;
 /** What a cluster has recorded of a stretch of time, as the inputs of a replay. Threads may share it. */
 final class RecordedPast {
     private static final int AUDIT_PAGE = 2_000;
+    private static final int HISTORY_PAGE = 1_000;
 
     private final RouseClient client;
     private final Site site;
     private final Instant since;
     private final Instant until;
-    private final Map<String, List<ReplayRun.Input>> commands = new HashMap<>();
+    private final List<String> buildings;
+    private final Set<String> settings;
+    private final Set<String> recalled = new HashSet<>();
+
+    /** By the ids of their transactions. */
+    private final Map<String, ReplayRun.Commanded> commands = new LinkedHashMap<>();
+
     private final Map<String, Long> readings = new ConcurrentHashMap<>();
     private volatile boolean incomplete;
 
@@ -43,9 +55,18 @@ final class RecordedPast {
         this.site = site;
         this.since = since;
         this.until = until;
+        buildings = client.status().buildingsWithHistory();
+        settings = site.bags().stream()
+                .filter(bag -> bag.derivation() instanceof Setting)
+                .map(StoreBag::name)
+                .collect(Collectors.toSet());
         for (String next = since.toString(); next != null; ) {
             Audit page = client.records().audit("", "transaction", Instant.parse(next), until, AUDIT_PAGE, false);
-            page.records().forEach(this::addCommands);
+            page.records()
+                    .forEach(item -> add(
+                            requireNonNull(item.decision()),
+                            item.at(),
+                            Priority.valueOf(requireNonNull(item.priority()).toUpperCase(Locale.ROOT))));
             if (!page.missing().isEmpty()) {
                 incomplete = true;
             }
@@ -61,12 +82,48 @@ final class RecordedPast {
         return readings.values().stream().mapToLong(count -> count).sum();
     }
 
-    /** Of those bags that are devices, in order of time. */
+    /** The audit leaves out a program's commits to store bags, so the history is asked for those of these bags. No other thread may use this meanwhile. */
+    boolean findCommandsTo(Set<String> bags) {
+        int known = commands.size();
+        for (StoreBag bag : site.bags()) {
+            if (bag.derivation() == null && bags.contains(bag.name()) && recalled.add(bag.name())) {
+                ParallelRequests.map(buildings, building -> commits(building, bag.name())).stream()
+                        .flatMap(List::stream)
+                        .forEach(commit -> add(commit, requireNonNull(commit.decided()), Priority.NORMAL));
+            }
+        }
+        return commands.size() > known;
+    }
+
+    /** Those of clients, oldest first. */
+    private List<Answer> commits(String building, String bag) {
+        List<Answer> commits = new ArrayList<>();
+        long before = 0;
+        do {
+            Page page = client.history(building, bag, since, until, HISTORY_PAGE, before);
+            page.decisions().stream()
+                    .filter(decision -> decision.committed() && decision.key() != null)
+                    .forEach(commits::add);
+            if (page.missed() > 0) {
+                incomplete = true;
+            }
+            before = page.before();
+        } while (before != 0);
+        Collections.reverse(commits);
+        return commits;
+    }
+
+    List<ReplayRun.Commanded> commands() {
+        return List.copyOf(commands.values());
+    }
+
+    /** In order of time. */
     List<ReplayRun.Input> inputs(Set<String> bags) {
-        return bags.stream()
-                .filter(bag -> site.device(bag) != null)
-                .flatMap(device ->
-                        Stream.concat(reports(device).stream(), commands.getOrDefault(device, List.of()).stream()))
+        return Stream.<ReplayRun.Input>concat(
+                        bags.stream()
+                                .filter(bag -> site.device(bag) != null)
+                                .flatMap(device -> reports(device).stream()),
+                        commands.values().stream().filter(command -> bags.containsAll(command.bags())))
                 .sorted(Comparator.comparing(ReplayRun.Input::at))
                 .toList();
     }
@@ -107,16 +164,14 @@ final class RecordedPast {
         return reports;
     }
 
-    private void addCommands(Audit.Item item) {
-        for (Answer.Op op : requireNonNull(item.decision()).ops()) {
-            if (List.of("put", "hold", "release").contains(op.op()) && !op.preempts()) {
-                commands.computeIfAbsent(op.bag(), any -> new ArrayList<>())
-                        .add(new ReplayRun.Commanded(
-                                Instant.parse(item.at()),
-                                op.bag(),
-                                Priority.valueOf(requireNonNull(item.priority()).toUpperCase(Locale.ROOT)),
-                                Answers.line(op)));
-            }
+    /** Settings are played as they stand now, and a follow-up's lines are in the commit that it follows. */
+    private void add(Answer decision, String at, Priority priority) {
+        List<Line> lines = decision.committed() && decision.follows() == null
+                ? RecordedLines.of(decision.ops(), bag -> !Names.isBuiltIn(bag) && !settings.contains(bag))
+                : List.of();
+        if (!lines.isEmpty()) {
+            commands.putIfAbsent(
+                    requireNonNull(decision.txn()), new ReplayRun.Commanded(Instant.parse(at), priority, lines));
         }
     }
 }

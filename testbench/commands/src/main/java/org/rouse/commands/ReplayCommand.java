@@ -10,15 +10,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.ParallelRequests;
+import org.rouse.cli.site.SiteInForce;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.client.RouseClient;
+import org.rouse.coordinator.plans.SiteChangePreview;
+import org.rouse.sequences.Renaming;
 import org.rouse.sequences.ReplayRun;
 import org.rouse.sequences.ReplayScope;
 import org.rouse.site.Site;
@@ -34,7 +40,8 @@ import picocli.CommandLine.Parameters;
         name = "replay",
         description =
                 "Say what a site's edits would have done differently, by the cluster's trends. It changes nothing.",
-        footer = "%nIt exits with 1 if the cluster may lack some of that time's trends or audit.")
+        footer =
+                "%nIt exits with 1 if the cluster may lack some of that time's trends or audit, or if a transaction could not be played.")
 @SuppressWarnings("NullAway.Init")
 public final class ReplayCommand implements Callable<Integer> {
     private static final int MOST_SHOWN = 200;
@@ -62,20 +69,28 @@ public final class ReplayCommand implements Callable<Integer> {
         if (version == 0) {
             throw Exit.badInput("the cluster has no site yet, and so no trends; 'rouse test' tries rules without any");
         }
-        Site inForce = SiteLoader.loadStored(SiteFiles.of(client.source(version)));
+        SiteInForce running = SiteInForce.fetch(version, client);
+        Site inForce = running.site();
+        SiteChangePreview preview = running.preview(edited, client);
+        Renaming renaming =
+                new Renaming(preview.renames(), preview.ruleSuccessors().newNames());
         SiteTimes times = new SiteTimes(inForce.timeZone(), Instant.now());
         Instant from = times.since(since);
         Instant to = Collections.min(
                 List.of(times.now(), requireNonNull(times.until(Objects.requireNonNullElse(until, "0"), from))));
         RecordedPast past = new RecordedPast(client, inForce, from, to);
-        List<ReplayScope> scopes = ReplayScope.between(inForce, edited);
+        List<ReplayScope> scopes = scopes(inForce, edited, renaming, past);
+        Set<String> unplayed = new ConcurrentSkipListSet<>();
         List<ReplayRun.Difference> differences = ParallelRequests.map(scopes, scope -> {
                     List<ReplayRun.Input> inputs = past.inputs(scope.bags());
                     Map<String, List<Tuple>> orders = past.ordersOfSettings(scope.bags());
                     Instant start = inputs.isEmpty() ? from : inputs.get(0).at();
-                    return new ReplayRun(inForce.only(scope.bags(), scope.names(), orders), inputs, start, to)
-                            .against(
-                                    new ReplayRun(edited.only(scope.bags(), scope.names(), orders), inputs, start, to));
+                    ReplayRun run = new ReplayRun(
+                            inForce.only(scope.bags(), scope.names(), orders), Renaming.NONE, inputs, start, to);
+                    unplayed.addAll(run.unplayed());
+                    ReplayScope renamed = scope.edited(renaming);
+                    return run.against(new ReplayRun(
+                            edited.only(renamed.bags(), renamed.names(), orders), renaming, inputs, start, to));
                 })
                 .stream()
                 .flatMap(List::stream)
@@ -84,21 +99,49 @@ public final class ReplayCommand implements Callable<Integer> {
                         .thenComparing(ReplayRun.Difference::subject))
                 .toList();
         output.result(
-                Map.of("version", version, "readings", past.readings(), "differences", differences),
+                Map.of(
+                        "version",
+                        version,
+                        "readings",
+                        past.readings(),
+                        "differences",
+                        differences,
+                        "unplayed",
+                        unplayed),
                 () -> scopes.isEmpty()
                         ? "No rule, interlock or limit alarm differs from version " + version + "."
                         : "Played " + Output.count(past.readings(), "reading") + " to version " + version
-                                + " and to the edited site. " + text(differences, times));
+                                + " and to the edited site. "
+                                + text(differences, unplayed.isEmpty() && !past.isIncomplete(), times)
+                                + text(unplayed));
         if (past.isIncomplete()) {
             output.progress(
                     "This may not be all: a site is out of reach, or a leader has yet to copy some of its records. Ask again later.");
         }
-        return past.isIncomplete() ? Exit.FAILED : Exit.FINE;
+        return past.isIncomplete() || !unplayed.isEmpty() ? Exit.FAILED : Exit.FINE;
     }
 
-    private static String text(List<ReplayRun.Difference> differences, SiteTimes times) {
+    /** A transaction that is found for one bag may bring in others. */
+    private static List<ReplayScope> scopes(Site inForce, Site edited, Renaming renaming, RecordedPast past) {
+        List<ReplayScope> scopes;
+        do {
+            scopes = ReplayScope.between(inForce, edited, renaming, past.commands());
+        } while (past.findCommandsTo(
+                scopes.stream().flatMap(scope -> scope.bags().stream()).collect(Collectors.toSet())));
+        return scopes;
+    }
+
+    private static String text(Set<String> unplayed) {
+        return unplayed.isEmpty()
+                ? ""
+                : "\nThis is not all: " + Output.count(unplayed.size(), "transaction")
+                        + " could not be played to the version in force.\n  "
+                        + unplayed.stream().limit(MOST_SHOWN).collect(Collectors.joining("\n  "));
+    }
+
+    private static String text(List<ReplayRun.Difference> differences, boolean playedAll, SiteTimes times) {
         if (differences.isEmpty()) {
-            return "They would have done the same.";
+            return playedAll ? "They would have done the same." : "What could be played shows no difference.";
         }
         Columns rows = new Columns("what", "", "times in force", "edited", "");
         differences.stream()

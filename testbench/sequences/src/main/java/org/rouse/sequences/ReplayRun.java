@@ -4,28 +4,34 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
+import org.rouse.rules.RuleText;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -42,6 +48,8 @@ public final class ReplayRun {
     private final long endUs;
     private final Map<String, NavigableMap<Long, Value>> outputs = new TreeMap<>();
     private final Map<List<String>, Long> counts = new HashMap<>();
+    private final Renaming renaming;
+    private final List<String> unplayed = new ArrayList<>();
     private long commands;
 
     /** Something from outside the rules. */
@@ -53,13 +61,21 @@ public final class ReplayRun {
     public record Reported(
             Instant at, String device, @Nullable String point, Value value) implements Input {}
 
-    /** One line of a person's transaction. */
-    public record Commanded(Instant at, String device, Priority priority, String line) implements Input {}
+    /** What a client's transaction changed. */
+    public record Commanded(Instant at, Priority priority, List<Line> lines) implements Input {
+        public Set<String> bags() {
+            return lines.stream().map(Line::bag).filter(Objects::nonNull).collect(Collectors.toSet());
+        }
+
+        String text() {
+            return RuleText.print(lines).strip().replaceAll("\\n *", "; ");
+        }
+    }
 
     /**
      * One way in which two runs differ.
      *
-     * @param kind {@code output}, {@code rule} or {@code alarm}, whose moves, commits or raisings are counted
+     * @param kind {@code output}, {@code rule}, {@code transaction} or {@code alarm}, whose moves, commits or raisings are counted
      * @param first of an output: when it first stood at another value, with both values; and for how long it did in all
      */
     public record Difference(
@@ -72,19 +88,20 @@ public final class ReplayRun {
             @Nullable String editedValue,
             long apartMs) {}
 
-    /** The inputs are in order of time. */
-    public ReplayRun(Site site, List<Input> inputs, Instant since, Instant until) {
+    /** The inputs are in order of time. {@code renaming} leads from their names to those of this site. */
+    public ReplayRun(Site site, Renaming renaming, List<Input> inputs, Instant since, Instant until) {
         this.site = site;
+        this.renaming = renaming;
         this.since = since.truncatedTo(ChronoUnit.SECONDS);
         endUs = ChronoUnit.MICROS.between(this.since, until);
         bench = new BenchSite(new SitePlans(site), Set.of(), this.since.atZone(site.timeZone()));
         site.devices().forEach(device -> device.points().stream()
                 .filter(point -> point.role() == Point.Role.ACTUATOR)
                 .forEach(point -> Optional.ofNullable(point.initial())
-                        .ifPresent(initial ->
-                                course(device.name() + "." + point.name()).put(0L, initial))));
+                        .ifPresent(initial -> course(renaming.devices.known(device.name()) + "." + point.name())
+                                .put(0L, initial))));
         bench.onMove = (device, output) -> {
-            String name = device + "." + ((Value.Text) output.get(0)).text();
+            String name = renaming.devices.known(device) + "." + ((Value.Text) output.get(0)).text();
             course(name).put(bench.clock.nowUs(), output.get(1));
             counts.merge(List.of("output", name), 1L, Long::sum);
         };
@@ -92,7 +109,7 @@ public final class ReplayRun {
             if (decision.getOutcome() == Outcome.COMMITTED
                     && decision.hasRule()
                     && !List.of(Derivation.AUTHOR, Owners.TIME_IS_UP).contains(decision.getRule())) {
-                counts.merge(List.of("rule", decision.getRule()), 1L, Long::sum);
+                counts.merge(List.of("rule", renaming.rules.known(decision.getRule())), 1L, Long::sum);
             }
         };
         Map<Boolean, List<Input>> isThereAtFirst = inputs.stream()
@@ -110,6 +127,11 @@ public final class ReplayRun {
                 .filter(alarm -> alarm.getId() != 0)
                 .forEach(alarm -> counts.merge(
                         List.of("alarm", alarm.getKind() + " " + alarm.getSubject()), alarm.getCount(), Long::sum));
+    }
+
+    /** A sentence for each transaction that committed in the cluster, and not here. */
+    public List<String> unplayed() {
+        return unplayed;
     }
 
     public List<Difference> against(ReplayRun edited) {
@@ -161,28 +183,48 @@ public final class ReplayRun {
         return outputs.computeIfAbsent(output, any -> new TreeMap<>());
     }
 
-    /** What concerns a device or a point that this version lacks is passed over. */
+    private void submit(Commanded command) {
+        List<Line> lines = command.lines.stream()
+                .map(line -> line.on(renaming.devices.edited(requireNonNull(line.bag()))))
+                .toList();
+        Consumer<String> fail = why -> unplayed.add(command.at + " " + command.text() + ": " + why);
+        String home = requireNonNull(Names.home(lines));
+        if (!lines.stream().allMatch(line -> site.buildings().contains(Names.building(requireNonNull(line.bag()))))) {
+            fail.accept("the site lacks one of its bags");
+            return;
+        }
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey("command-" + ++commands)
+                .setLines(RuleText.print(lines))
+                .setUrgency(Protos.urgency(command.priority))
+                .setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
+        bench.building(home)
+                .shard
+                .request(ShardRequest.newBuilder().setSubmit(submit).build(), reply -> {
+                    Decision decision = reply.getAnswer().getDecision();
+                    if (reply.hasAnswer() && decision.getOutcome() == Outcome.COMMITTED) {
+                        counts.merge(List.of("transaction", command.text()), 1L, Long::sum);
+                    } else {
+                        fail.accept(decision.getDetail() + reply.getMistake() + reply.getNotFound());
+                    }
+                });
+    }
+
+    /** A report of a device or a point that this version lacks is passed over. */
     private void play(Input input) {
-        if (input instanceof Commanded command && site.device(command.device) != null) {
-            Submit.Builder submit = Submit.newBuilder()
-                    .setKey("command-" + ++commands)
-                    .setLines(command.line)
-                    .setUrgency(Protos.urgency(command.priority))
-                    .setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
-            bench.building(Names.building(command.device))
-                    .shard
-                    .request(ShardRequest.newBuilder().setSubmit(submit).build(), reply -> {});
+        if (input instanceof Commanded command) {
+            submit(command);
         } else if (input instanceof Reported report) {
-            SiteDevice device = site.device(report.device);
+            SiteDevice device = site.device(renaming.devices.edited(report.device));
             if (device != null && report.point == null) {
-                become(report.device, requireNonNull(Fitness.of(report.value)));
+                become(device.name(), requireNonNull(Fitness.of(report.value)));
             } else if (device != null
                     && report.point != null
                     && device.points().stream()
                             .anyMatch(point -> point.name().equals(report.point)
                                     && List.of(Point.Role.SENSOR, Point.Role.EVENT)
                                             .contains(point.role()))) {
-                bench.device(report.device).sense(report.point, report.value);
+                bench.device(device.name()).sense(report.point, report.value);
             }
         }
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Derivation;
@@ -26,12 +27,29 @@ import org.rouse.tuples.Value;
 
 /** Some rules that an edit changes, with all that can affect them or be affected, as they are in force and as edited. No other scope has any of their outputs. */
 public record ReplayScope(Set<String> bags, Set<String> names) {
-    /** A rule, an interlock or a limit alarm. Two sites have an equal one if it would do the same in both. */
+    /** A rule, an interlock, a limit alarm or a client's transaction. Two sites have an equal one if it would do the same in both. */
     private record Actor(String name, Object meaning, Set<String> bags, Set<String> written) {}
 
-    public static List<ReplayScope> between(Site inForce, Site edited) {
+    /** {@code commands} bring in all their bags, since a hold or an interlock on one stops the rest. */
+    public static List<ReplayScope> between(
+            Site inForce, Site edited, Renaming renaming, List<ReplayRun.Commanded> commands) {
         Set<Actor> before = actors(inForce);
-        Set<Actor> after = actors(edited);
+        Set<Actor> after = new LinkedHashSet<>();
+        for (Actor actor : actors(edited)) {
+            after.add(new Actor(
+                    ofRule(actor.name, renaming.rules::known),
+                    actor.meaning,
+                    known(actor.bags, renaming),
+                    known(actor.written, renaming)));
+        }
+        commands.stream()
+                .map(ReplayRun.Commanded::bags)
+                .filter(bags -> bags.size() > 1)
+                .distinct()
+                .forEach(bags -> {
+                    before.add(new Actor("transactions", bags, bags, bags));
+                    after.add(new Actor("transactions", bags, bags, bags));
+                });
         Set<Actor> unplaced = new LinkedHashSet<>(before);
         unplaced.addAll(after);
         Map<String, List<Actor>> byWrittenBag = new HashMap<>();
@@ -60,6 +78,23 @@ public record ReplayScope(Set<String> bags, Set<String> names) {
             scopes.add(scope);
         }
         return scopes;
+    }
+
+    /** The same scope under the edited site's names. */
+    public ReplayScope edited(Renaming renaming) {
+        return new ReplayScope(
+                bags.stream().map(renaming.devices::edited).collect(Collectors.toSet()),
+                names.stream().map(name -> ofRule(name, renaming.rules::edited)).collect(Collectors.toSet()));
+    }
+
+    private static Set<String> known(Set<String> bags, Renaming renaming) {
+        return bags.stream()
+                .map(bag -> ofRule(renaming.devices.known(bag), renaming.rules::known))
+                .collect(Collectors.toSet());
+    }
+
+    private static String ofRule(String name, UnaryOperator<String> change) {
+        return name.startsWith("rule ") ? "rule " + change.apply(name.substring("rule ".length())) : name;
     }
 
     private static Set<Actor> actors(Site site) {

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.rules.Priority;
+import org.rouse.rules.RuleText;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
@@ -29,9 +32,9 @@ class ReplayTest {
 
     @Test
     void anEditsScopeHasTheRulesThatItFeedsAndNotThoseThatOnlyShareItsSensor() {
-        assertThat(ReplayScope.between(site(RULES), site("# a comment\n" + RULES)))
+        assertThat(ReplayScope.between(site(RULES), site("# a comment\n" + RULES), Renaming.NONE, List.of()))
                 .isEmpty();
-        assertThat(ReplayScope.between(site(RULES), site(RULES.replace("1000", "800"))))
+        assertThat(ReplayScope.between(site(RULES), site(RULES.replace("1000", "800")), Renaming.NONE, List.of()))
                 .singleElement()
                 .extracting(ReplayScope::names)
                 .isEqualTo(Set.of("rule high", "rule low", "rule drive"));
@@ -61,9 +64,8 @@ class ReplayTest {
         assertThat(outputs(List.of(
                         new ReplayRun.Commanded(
                                 START.plusSeconds(60),
-                                "b/fan",
                                 Priority.MANUAL,
-                                "hold b/fan (\"speed\", 5) for 1h as client"),
+                                RuleText.parseLines("hold b/fan (\"speed\", 5) for 1h as client")),
                         new ReplayRun.Reported(START.plusSeconds(120), "b/co2", "ppm", Value.of(900)))))
                 .singleElement()
                 .satisfies(found -> {
@@ -72,20 +74,87 @@ class ReplayTest {
                 });
     }
 
-    private static List<ReplayRun.Difference> outputs(List<ReplayRun.Input> inputs) {
-        List<Site> sites = List.of(site(RULES), site(RULES.replace("1000", "800")));
-        ReplayScope scope = ReplayScope.between(sites.get(0), sites.get(1)).get(0);
-        List<ReplayRun> runs = sites.stream()
-                .map(site -> new ReplayRun(
-                        site.only(scope.bags(), scope.names(), Map.of()), inputs, START, START.plusSeconds(240 * 60)))
+    @Test
+    void aTransactionIsPlayedWholeWithItsStoreBagsAndStages() {
+        String rules = """
+            bag b/mode
+            bag b/log
+            never dark; b/fan ("speed", > 0); b/lamp ("on", 0); end
+            rule note; when; rd b/mode (1); rd b/fan ("speed", > 10); do; put b/log (1); end
+            """;
+        List<ReplayRun.Input> inputs =
+                List.of(command("set b/mode (1); put b/lamp (\"on\", 1); then; put b/fan (\"speed\", 20)"));
+
+        List<ReplayRun> runs = runs(site(rules), site(rules.replace("> 10", "> 30")), Renaming.NONE, inputs);
+
+        assertThat(runs.get(0).unplayed()).isEmpty();
+        assertThat(runs.get(0).against(runs.get(1)))
+                .extracting(ReplayRun.Difference::subject)
+                .containsExactly("note");
+    }
+
+    @Test
+    void aNewInterlockStopsAllOfATransactionAndARefusalIsTold() {
+        String rules = "bag b/mode\nrule note; when; get b/mode (1); do; put b/mode (2); end\n";
+        List<ReplayRun> runs = runs(
+                site(rules),
+                site(rules + "never dark; b/fan (\"speed\", > 0); b/lamp (\"on\", 0); end"),
+                Renaming.NONE,
+                List.of(command("put b/mode (1); put b/fan (\"speed\", 20)")));
+
+        assertThat(runs.get(0).against(runs.get(1)))
+                .extracting(ReplayRun.Difference::kind)
+                .contains("output", "rule", "transaction");
+        assertThat(runs.get(1).unplayed()).singleElement().asString().contains("put b/mode (1); put b/fan", "dark");
+    }
+
+    @Test
+    void renamedDevicesAndRulesDoTheSame() {
+        Renaming renaming = new Renaming(Map.of("b/co2", "b/air", "b/fan", "b/vent"), Map.of("high", "stale"));
+        List<ReplayRun> runs = runs(
+                site(RULES),
+                site(RULES, text -> text.replace("b/co2", "b/air")
+                        .replace("b/fan", "b/vent")
+                        .replace("high", "stale")),
+                renaming,
+                List.of(
+                        command("put b/fan (\"speed\", 20)"),
+                        new ReplayRun.Reported(START.plusSeconds(120), "b/co2", "ppm", Value.of(1_100))));
+
+        assertThat(runs.get(0).against(runs.get(1))).isEmpty();
+    }
+
+    private static ReplayRun.Input command(String lines) {
+        return new ReplayRun.Commanded(START.plusSeconds(60), Priority.NORMAL, RuleText.parseLines(lines));
+    }
+
+    private static List<ReplayRun> runs(Site inForce, Site edited, Renaming renaming, List<ReplayRun.Input> inputs) {
+        List<ReplayRun.Commanded> commands = inputs.stream()
+                .filter(ReplayRun.Commanded.class::isInstance)
+                .map(ReplayRun.Commanded.class::cast)
                 .toList();
+        ReplayScope scope =
+                ReplayScope.between(inForce, edited, renaming, commands).get(0);
+        ReplayScope renamed = scope.edited(renaming);
+        Instant end = START.plusSeconds(240 * 60);
+        return List.of(
+                new ReplayRun(inForce.only(scope.bags(), scope.names(), Map.of()), Renaming.NONE, inputs, START, end),
+                new ReplayRun(edited.only(renamed.bags(), renamed.names(), Map.of()), renaming, inputs, START, end));
+    }
+
+    private static List<ReplayRun.Difference> outputs(List<ReplayRun.Input> inputs) {
+        List<ReplayRun> runs = runs(site(RULES), site(RULES.replace("1000", "800")), Renaming.NONE, inputs);
         return runs.get(0).against(runs.get(1)).stream()
                 .filter(found -> found.kind().equals("output"))
                 .toList();
     }
 
     private static Site site(String rules) {
-        return SiteLoader.load(SiteFiles.of(Map.of(
+        return site(rules, text -> text);
+    }
+
+    private static Site site(String rules, UnaryOperator<String> edit) {
+        Map<String, String> files = new HashMap<>(Map.of(
                 SiteFiles.GATEWAYS,
                 "gateway\nb/gw\n",
                 SiteFiles.DEVICES,
@@ -93,6 +162,8 @@ class ReplayTest {
                 SiteFiles.POINTS,
                 "device,point,role,type,initial\nb/co2,ppm,sensor,number,400\nb/fan,speed,actuator,number,0\nb/lamp,on,actuator,number,0\n",
                 "rules/a.rules",
-                rules)));
+                rules));
+        files.replaceAll((name, text) -> edit.apply(text));
+        return SiteLoader.load(SiteFiles.of(files));
     }
 }

@@ -1,0 +1,36 @@
+package org.rouse.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.rouse.client.Answer;
+import org.rouse.rules.RuleText;
+
+class RecordedLinesTest {
+    @Test
+    void aCommitBecomesOneTransactionWithAllThatItChanged() {
+        List<Answer.Op> ops = List.of(
+                op("rd", "h/co2", "high", null, null),
+                op("get", "h/token", "free", null, null),
+                op("get", "h/mode", "day", null, null),
+                op("put", "h/mode", "night", null, null),
+                op("put", "h/pump", "on", 1, null),
+                op("put", "h/lamp", "off", null, new Answer.Holder("client", "manual", "on")));
+
+        assertThat(RecordedLines.of(ops, bag -> true)).isEqualTo(RuleText.parseLines("""
+                get h/token ("v", "free")
+                set h/mode ("v", "night")
+                put h/lamp ("v", "off") under holds
+                then
+                put h/pump ("v", "on")
+                """));
+    }
+
+    private static Answer.Op op(
+            String verb, String bag, String value, @Nullable Integer stage, Answer.@Nullable Holder holder) {
+        return new Answer.Op(
+                verb, bag, List.of("v", value), null, stage, null, null, null, false, false, holder, false);
+    }
+}
