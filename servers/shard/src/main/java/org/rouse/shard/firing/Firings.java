@@ -1,5 +1,7 @@
 package org.rouse.shard.firing;
 
+import org.rouse.messages.proto.Inheritance;
+import org.rouse.shard.state.Inheritances;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -70,6 +72,8 @@ public final class Firings {
     /** The rules of the first plan were there before this leader, or are as old as the devices. */
     private boolean hasFollowedAPlan;
 
+private long followedVersion;
+
     public Firings(LeaderContext context, Home home, Watermarks watermarks, RandomGenerator random) {
         this.watermarks = watermarks;
         this.context = context;
@@ -93,30 +97,36 @@ public final class Firings {
         return unlogged.heard(device, incarnation, sample);
     }
 
-    /** A rule whose text is unchanged keeps its match, its timer and its firings. One that is in quarantine is not run at all. */
+    
     public Watermarks watermarks() {
         return watermarks;
     }
 
-    public void followPlan() {
+    /** A rule whose text is unchanged keeps its firings, unless its match has gone to an heir. One that is in quarantine is not run at all. */
+public void followPlan() {
         Map<Long, Rule> rules = new LinkedHashMap<>(context.plan().rules());
         rules.entrySet()
                 .removeIf(rule -> !rule.getValue().firesOnMatches() || isSetAside(rule.getKey(), rule.getValue()));
         Map<String, Trigger> edited = new HashMap<>();
         Set<String> names = rules.values().stream().map(Rule::name).collect(Collectors.toSet());
+        Inheritance inheritance = Inheritances.of(context.plan().source(), followedVersion);
+        followedVersion = context.plan().source().getVersion();
+        Set<Long> exchanged = Inheritances.rulesIn(inheritance);
+        Map<Long, Rule> heirs = new HashMap<>();
+        inheritance.getRulesList().forEach(heir -> heirs.computeIfAbsent(heir.getFrom(), any -> rules.get(heir.getTo())));
         triggers.forEach((id, trigger) -> {
-            if (rules.containsKey(id)) {
+            boolean stays = context.plan().rules().containsKey(id) && !exchanged.contains(id);
+            if (stays && rules.containsKey(id)) {
                 return;
             }
-            String why = context.plan().rules().containsKey(id) ? "the rule met an internal error" : EDITED;
+            String why = stays ? "the rule met an internal error" : EDITED;
             trigger.retire(why);
-            if (names.contains(trigger.rule.name())) {
-                edited.put(trigger.rule.name(), trigger);
-            } else {
+            String heir = heirs.getOrDefault(id, trigger.rule).name();
+            if (!names.contains(heir) || edited.putIfAbsent(heir, trigger) != null) {
                 trigger.bequeath(null, why);
             }
         });
-        triggers.keySet().retainAll(rules.keySet());
+        triggers.values().removeIf(Trigger::isRetired);
         watching.clear();
         watermarks.followPlan();
         watching.renumber(context.plan().numbers());
