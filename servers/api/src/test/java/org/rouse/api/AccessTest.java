@@ -57,7 +57,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(53);
+        assertThat(guarded).isEqualTo(54);
         assertThat(cluster.asked).isEmpty();
     }
 

@@ -73,6 +73,7 @@ class RouteScopesTest extends ApiFixture {
             PUT /v1/site whole
             GET /v1/site/versions whole
             GET /v1/site/versions/:version whole
+            GET /v1/site/versions/:version/plans whole
             GET /v1/site/versions/:version/points filtered
             GET /v1/backup whole
             PUT /v1/backup whole

@@ -86,7 +86,7 @@ final class MatchCarrier {
                         return;
                     }
                     for (RuleProgress progress :
-                            result.getShard().getInspection().getProgressList()) {
+                            result.getShard().getInspection().getProgress().getRulesList()) {
                         PlannedRule heir = requireNonNull(home.getValue().get(progress.getRule()));
                         inheritances
                                 .computeIfAbsent(heir.home(), any -> Inheritance.newBuilder())

@@ -141,7 +141,13 @@ public final class DisarmedRules {
     }
 
     /** A rule's successor is its heir, or has its name. Failing that, it is a rule with a new name and all its bags, which succeeds no other. */
-    private void compareRules(List<Rule> inForce, List<PlanChange> changes, Map<String, String> renamed) {
+    private void compareRules(List<Rule> inForce, List<PlanChange> changes, Map<String, String> heirNames) {
+        Set<String> staying = inForce.stream()
+                .map(Rule::name)
+                .filter(name -> !heirNames.containsKey(name))
+                .collect(Collectors.toSet());
+        Map<String, String> renamed = new HashMap<>(heirNames);
+        renamed.values().removeAll(staying);
         Map<String, Set<String>> bagsByRule = new LinkedHashMap<>();
         changes.forEach(
                 change -> safetyRules(change.after()).forEach(rule -> bagsByRule.put(rule.name(), bagsOf(rule))));

@@ -47,6 +47,9 @@ public final class RuleSuccessors {
     /** The names that pass from one device to another. */
     private final Set<String> reused = new HashSet<>();
 
+    /** The renamed devices, and the zones that they were in. */
+    private final Set<String> renamedZones = new HashSet<>();
+
     public RuleSuccessors(List<PlanChange> changes) {
         Map<String, String> renames = new HashMap<>();
         for (PlanChange change : changes) {
@@ -54,6 +57,11 @@ public final class RuleSuccessors {
             change.deviceSuccessors().renames().keySet().stream()
                     .filter(change.deviceSuccessors()::leavesItsNameToAnother)
                     .forEach(reused::add);
+        }
+        for (String device : renames.keySet()) {
+            for (int end = device.length(); end > 0; end = device.lastIndexOf('/', end - 1)) {
+                renamedZones.add(device.substring(0, end));
+            }
         }
         Set<PlannedRule> old = rules(changes, PlanChange::before);
         Set<PlannedRule> next = rules(changes, PlanChange::after);
@@ -116,7 +124,7 @@ public final class RuleSuccessors {
                 grouped(rules.stream().filter(old::contains), rule -> part.apply(rule.name()))
                         .forEach((key, rivals) -> {
                             List<PlannedRule> heirs = heirsByPart.getOrDefault(key, List.of());
-                            if (rivals.size() == 1 && heirs.size() == 1) {
+                            if (rivals.size() == 1 && heirs.size() == 1 && mayBeOnePlace(rivals.get(0), heirs.get(0))) {
                                 pairs.put(rivals.get(0), heirs.get(0));
                                 old.remove(rivals.get(0));
                                 next.remove(heirs.get(0));
@@ -124,6 +132,13 @@ public final class RuleSuccessors {
                         });
             }
         });
+    }
+
+    /** A template's rules for two zones may read alike, if their lines name nothing in them. */
+    private boolean mayBeOnePlace(PlannedRule rule, PlannedRule heir) {
+        String zone = PlannedRule.zone(rule.name());
+        String newZone = PlannedRule.zone(heir.name());
+        return zone.equals(newZone) || zone.isEmpty() || newZone.isEmpty() || renamedZones.contains(zone);
     }
 
     /** The rules that keep their matches under another text or in another home, with their heirs. */

@@ -1,7 +1,5 @@
 package org.rouse.shard.firing;
 
-import org.rouse.messages.proto.Inheritance;
-import org.rouse.shard.state.Inheritances;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +19,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
+import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
@@ -41,6 +40,7 @@ import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
+import org.rouse.shard.state.Inheritances;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
@@ -72,7 +72,7 @@ public final class Firings {
     /** The rules of the first plan were there before this leader, or are as old as the devices. */
     private boolean hasFollowedAPlan;
 
-private long followedVersion;
+    private long followedVersion;
 
     public Firings(LeaderContext context, Home home, Watermarks watermarks, RandomGenerator random) {
         this.watermarks = watermarks;
@@ -97,13 +97,12 @@ private long followedVersion;
         return unlogged.heard(device, incarnation, sample);
     }
 
-    
     public Watermarks watermarks() {
         return watermarks;
     }
 
     /** A rule whose text is unchanged keeps its firings, unless its match has gone to an heir. One that is in quarantine is not run at all. */
-public void followPlan() {
+    public void followPlan() {
         Map<Long, Rule> rules = new LinkedHashMap<>(context.plan().rules());
         rules.entrySet()
                 .removeIf(rule -> !rule.getValue().firesOnMatches() || isSetAside(rule.getKey(), rule.getValue()));
@@ -113,7 +112,9 @@ public void followPlan() {
         followedVersion = context.plan().source().getVersion();
         Set<Long> exchanged = Inheritances.rulesIn(inheritance);
         Map<Long, Rule> heirs = new HashMap<>();
-        inheritance.getRulesList().forEach(heir -> heirs.computeIfAbsent(heir.getFrom(), any -> rules.get(heir.getTo())));
+        inheritance
+                .getRulesList()
+                .forEach(heir -> heirs.computeIfAbsent(heir.getFrom(), any -> rules.get(heir.getTo())));
         triggers.forEach((id, trigger) -> {
             boolean stays = context.plan().rules().containsKey(id) && !exchanged.contains(id);
             if (stays && rules.containsKey(id)) {

@@ -118,7 +118,8 @@ public final class Inspector {
                         .setLeftMs((order.getUntilSteadyUs() - context.steadyUs()) / 1000 + 1)
                         .setBy(order.getBy()));
             case PROGRESS ->
-                request.getProgressOfList().forEach(rule -> found.addProgress(MovingRules.progressOf(context, rule)));
+                request.getProgressOfList()
+                        .forEach(rule -> found.getProgressBuilder().addRules(MovingRules.progressOf(context, rule)));
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
