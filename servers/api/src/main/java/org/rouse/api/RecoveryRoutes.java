@@ -7,6 +7,7 @@ import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Finding;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Pause;
 
@@ -73,6 +74,14 @@ final class RecoveryRoutes {
         });
     }
 
+    private static String stored(Finding finding) {
+        int tuples = finding.getStoredTuples();
+        if (tuples > 0) {
+            return "exactly " + tuples + (tuples == 1 ? " tuple" : " tuples");
+        }
+        return finding.hasStored() ? Protos.value(finding.getStored()).toString() : "";
+    }
+
     private static String device(RequestFields fields) {
         return RequestFields.name(fields.text("device"));
     }
@@ -102,12 +111,7 @@ final class RecoveryRoutes {
                         json.writeStringField("device", finding.getDevice());
                         json.writeStringField("kind", Protos.word(finding.getKind()));
                         JsonWriter.textOrNull(json, "point", finding.getPoint());
-                        JsonWriter.textOrNull(
-                                json,
-                                "stored",
-                                finding.hasStored()
-                                        ? Protos.value(finding.getStored()).toString()
-                                        : "");
+                        JsonWriter.textOrNull(json, "stored", stored(finding));
                     });
                 });
             });

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ConditionData;
 import org.rouse.messages.proto.DeviceOp;
@@ -34,7 +35,7 @@ import org.rouse.tuples.HoldTerms;
 
 /**
  * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says. Each question is a part
- * that only reads and is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
+ * that is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
  * A question ends all of its device's earlier parts, so it waits until they have been applied.
  */
 final class DeviceComparison {
@@ -50,16 +51,28 @@ final class DeviceComparison {
     private int agreeing;
     private int waiting;
 
+    /** Whether {@code op} is met once these tuples of a slot have been taken. */
+    private record Question(List<ValueData> taken, DeviceOp op) {
+        Question(DeviceOp op) {
+            this(List.of(), op);
+        }
+
+        Stream<DeviceOp> ops() {
+            DeviceOp.Builder get = DeviceOp.newBuilder().setVerb(Verb.GET).setPoint(op.getPoint());
+            return Stream.concat(taken.stream().map(value -> get.setValue(value).build()), Stream.of(op));
+        }
+    }
+
     private static final class Inquiry {
         final DeviceSpec device;
-        final ArrayDeque<DeviceOp> questions;
+        final ArrayDeque<Question> questions;
         /** Zero until it has been asked. */
         long number;
 
         long untilUs;
         boolean agrees = true;
 
-        Inquiry(DeviceSpec device, ArrayDeque<DeviceOp> questions) {
+        Inquiry(DeviceSpec device, ArrayDeque<Question> questions) {
             this.device = device;
             this.questions = questions;
         }
@@ -70,7 +83,7 @@ final class DeviceComparison {
         this.context = context;
         this.cells = cells;
         for (DeviceSpec device : context.plan().devices().values()) {
-            ArrayDeque<DeviceOp> questions = questions(device);
+            ArrayDeque<Question> questions = questions(device);
             if (!context.state().device(device.getName()).fits()) {
                 findings.add(Finding.newBuilder()
                         .setDevice(device.getName())
@@ -133,28 +146,35 @@ final class DeviceComparison {
         }
     }
 
-    private ArrayDeque<DeviceOp> questions(DeviceSpec device) {
-        ArrayDeque<DeviceOp> questions = new ArrayDeque<>();
+    private ArrayDeque<Question> questions(DeviceSpec device) {
+        ArrayDeque<Question> questions = new ArrayDeque<>();
         for (int index = 0; index < device.getPointsCount(); index++) {
             PointSpec.Role role = device.getPoints(index).getRole();
             if (role != PointSpec.Role.ACTUATOR && role != PointSpec.Role.SLOT) {
                 continue;
             }
-            DeviceOp.Builder op = DeviceOp.newBuilder().setPoint(index);
-            List<DeviceOp> reads = context.state().shardBags().entries(device.getName()).stream()
-                    .filter(entry -> Plan.pointIndex(device, entry.tuple().get(0)) == op.getPoint())
-                    .map(entry -> op.setCondition(ConditionData.newBuilder()
-                                    .setKind(ConditionData.Kind.EQUAL)
-                                    .setOperand(Protos.data(entry.tuple().get(1))))
-                            .build())
-                    .distinct()
+            DeviceOp none =
+                    DeviceOp.newBuilder().setPoint(index).setVerb(Verb.NONE).build();
+            List<ValueData> stored = context.state().shardBags().entries(device.getName()).stream()
+                    .filter(entry -> Plan.pointIndex(device, entry.tuple().get(0)) == none.getPoint())
+                    .map(entry -> Protos.data(entry.tuple().get(1)))
                     .toList();
-            questions.addAll(reads.isEmpty() ? List.of(op.setVerb(Verb.NONE).build()) : reads);
+            for (ValueData value : new LinkedHashSet<>(stored)) {
+                questions.add(new Question(DeviceOp.newBuilder()
+                        .setPoint(index)
+                        .setCondition(ConditionData.newBuilder()
+                                .setKind(ConditionData.Kind.EQUAL)
+                                .setOperand(value))
+                        .build()));
+            }
+            if (stored.isEmpty() || role == PointSpec.Role.SLOT) {
+                questions.add(new Question(stored, none));
+            }
             if (role == PointSpec.Role.ACTUATOR) {
-                questions.add(DeviceOp.newBuilder()
+                questions.add(new Question(DeviceOp.newBuilder()
                         .setPoint(index)
                         .setEvent(digestOfHolds(device, device.getPoints(index)))
-                        .build());
+                        .build()));
             }
         }
         return questions;
@@ -209,7 +229,11 @@ final class DeviceComparison {
                 .setFloor(inquiry.number)
                 .setPrepare(Prepare.newBuilder()
                         .setNumber(inquiry.number)
-                        .addOps(context.state().device(inquiry.device.getName()).onDevice(inquiry.questions.element()))
+                        .addAllOps(inquiry.questions
+                                .element()
+                                .ops()
+                                .map(context.state().device(inquiry.device.getName())::onDevice)
+                                .toList())
                         .setEffort(Effort.newBuilder()
                                 .setTransaction(context.uniqueId())
                                 .setWidth(1)));
@@ -217,14 +241,20 @@ final class DeviceComparison {
     }
 
     private void answered(Inquiry inquiry, Vote.Answer answer) {
-        DeviceOp question = inquiry.questions.remove();
+        Question whole = inquiry.questions.remove();
+        DeviceOp question = whole.op;
         boolean isOfHolds = question.getEvent() != 0;
         PointSpec point = inquiry.device.getPoints(question.getPoint());
         boolean endsAHoldUntold = isOfHolds
                 && answer == Vote.Answer.REFUSED
                 && point.getMomentary()
                 && longHolds(inquiry.device, point).findAny().isPresent();
-        if (answer == Vote.Answer.NOK || endsAHoldUntold) {
+        if (!whole.taken.isEmpty()) {
+            if (!counted(inquiry, whole, answer)) {
+                giveUp(inquiry, Finding.Kind.REFUSES);
+                return;
+            }
+        } else if (answer == Vote.Answer.NOK || endsAHoldUntold) {
             differs(inquiry, question);
         } else if (answer != Vote.Answer.OK && !(isOfHolds && answer == Vote.Answer.REFUSED)) {
             // A device that has just answered for the value, and refuses only the holds, has firmware that cannot tell
@@ -239,6 +269,27 @@ final class DeviceComparison {
         }
     }
 
+    /** Takes the answer to whether a slot has just the stored tuples. False if it says nothing of that. */
+    private boolean counted(Inquiry inquiry, Question question, Vote.Answer answer) {
+        if (question.op.getVerb() == Verb.RD) {
+            return answer == Vote.Answer.NOK;
+        }
+        if (answer == Vote.Answer.NOK) {
+            inquiry.agrees = false;
+            findings.add(Finding.newBuilder()
+                    .setDevice(inquiry.device.getName())
+                    .setPoint(inquiry.device.getPoints(question.op.getPoint()).getName())
+                    .setStoredTuples(question.taken.size())
+                    .build());
+        } else if (answer == Vote.Answer.REFUSED) {
+            // A device checks a part before it looks for room to lock it. One that lacks only room says nok to the
+            // opposite.
+            inquiry.questions.addFirst(new Question(
+                    question.taken, question.op.toBuilder().setVerb(Verb.RD).build()));
+        }
+        return answer == Vote.Answer.OK || answer == Vote.Answer.NOK || answer == Vote.Answer.REFUSED;
+    }
+
     private void differs(Inquiry inquiry, DeviceOp question) {
         PointSpec point = inquiry.device.getPoints(question.getPoint());
         ValueData asked = question.getCondition().getOperand();
@@ -249,9 +300,10 @@ final class DeviceComparison {
             // Resuming gives it its value at rest, and not its last command.
             DeviceOp.Builder atRest = question.toBuilder();
             atRest.getConditionBuilder().setOperand(point.getInitial());
-            inquiry.questions.addFirst(atRest.build());
+            inquiry.questions.addFirst(new Question(atRest.build()));
         } else {
             inquiry.agrees = false;
+            inquiry.questions.removeIf(later -> !later.taken.isEmpty() && later.op.getPoint() == question.getPoint());
             Finding.Builder finding =
                     Finding.newBuilder().setDevice(inquiry.device.getName()).setPoint(point.getName());
             findings.add((question.getVerb() == Verb.RD ? finding.setStored(asked) : finding).build());
