@@ -28,6 +28,7 @@ import org.rouse.wire.Uplink;
  */
 final class ShardTalk {
     private static final long REPEAT_US = Uptime.SECOND;
+    private static final long TELL_POLLED_US = 5 * Uptime.SECOND;
     private static final long NOT_SOUGHT = Long.MAX_VALUE;
 
     private final WiredBoard board;
@@ -54,6 +55,10 @@ final class ShardTalk {
     private long reported;
     private long loggedAtRepeat;
     private long repeatUs;
+    private long tellPolledUs;
+    /** Whether a request has ended in this turn. */
+    private boolean justSurveyed;
+
     private long soughtAfterRequest = NOT_SOUGHT;
     private boolean probed;
     private boolean toldSilent;
@@ -110,6 +115,7 @@ final class ShardTalk {
         if (memory.isBlank()) {
             return;
         }
+        justSurveyed = true;
         afterGaps.headSet(memory.backlog().logged(), true).clear();
         long next = memory.backlog().newest() + 1;
         if (driver.isSilent() || endsBlindTime) {
@@ -168,6 +174,7 @@ final class ShardTalk {
             toAcknowledge.clear();
         }
         addReach(items);
+        addPolled(items);
         if (!items.isEmpty()) {
             journal.afterWrites(() -> items.forEach(shard));
         }
@@ -220,6 +227,17 @@ final class ShardTalk {
             soughtAfterRequest = NOT_SOUGHT;
             probed = false;
         }
+    }
+
+    private void addPolled(List<GatewayItem.Builder> items) {
+        if (justSurveyed
+                && driver.answers()
+                && board.uptimeUs() >= tellPolledUs
+                && memory.backlog().logged() == memory.backlog().newest()) {
+            tellPolledUs = board.uptimeUs() + TELL_POLLED_US;
+            items.add(item().setReachableMs(0).setPolled(true));
+        }
+        justSurveyed = false;
     }
 
     private ValueData nameplate() {

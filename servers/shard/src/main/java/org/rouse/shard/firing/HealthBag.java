@@ -54,6 +54,7 @@ public final class HealthBag implements Cells.Listener {
     private final Participant participant;
     private final Devices devices;
     private final LivenessProbes livenessProbes;
+    private final WiredContacts wiredContacts;
     private final Watermarks watermarks;
     private final Consumer<String> onDiagnosed;
     private final Map<String, Service> services = new HashMap<>();
@@ -79,6 +80,7 @@ public final class HealthBag implements Cells.Listener {
         this.participant = participant;
         this.devices = participant.devices();
         this.livenessProbes = new LivenessProbes(context, cells);
+        this.wiredContacts = new WiredContacts(context, cells);
     }
 
     @Override
@@ -93,6 +95,7 @@ public final class HealthBag implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
+        wiredContacts.hearing(device, item);
         if (item.getPresumed()) {
             devices.heard(device, item);
             return;
@@ -113,6 +116,7 @@ public final class HealthBag implements Cells.Listener {
 
     public void followPlan() {
         livenessProbes.followPlan();
+        wiredContacts.followPlan();
         beginSweep();
         sweepSome();
     }
@@ -161,6 +165,7 @@ public final class HealthBag implements Cells.Listener {
         Fitness fitness = diagnose(device, shown);
         if (fitness != null && fitness != shown && context.plan().devices().containsKey(device.getName())) {
 
+            wiredContacts.losing(device);
             Tuple tuple = fitness.tuple(device.getName());
             participant.sweeps().builtInShows(context.plan().health(), tuple);
             context.log()
