@@ -24,7 +24,10 @@ class RenamedTwinTest {
     private static final String RULES = """
             bag b2/log
             rule purge-N for z in b1/r-*; when; rd {z}/co2 ("v", > 1000); do; put {z}/fan ("v", 1); end
+            rule mean-N for z in b1/r-*; when; if avg of {z}/co* ("v") > 1000; do; put {z}/vent ("v", 1); end
             rule slow-N for z in b1/r-*; when for 150s; rd {z}/co2 ("v", > 1000); do; put {z}/lamp ("v", 1); end
+            rule rare-N for z in b1/r-*; at most every 270s
+              when; rd {z}/co2 ("v", > 1000); none health ("{z}/co2", "silent"); do; put {z}/horn ("v", 1); end
             rule any-N; when; rd any b1/r-*/co2 ("v", > 1000); do; put b2/log (1); end
             """;
 

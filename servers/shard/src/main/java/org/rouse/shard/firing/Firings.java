@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Disable;
@@ -323,9 +324,19 @@ public final class Firings {
         if (toReview.add(trigger)) {
             context.agenda().match(() -> {
                 toReview.remove(trigger);
-                context.agenda().actFor(trigger::culprit, trigger::review);
+                if (!isOutdated(trigger)) {
+                    context.agenda().actFor(trigger::culprit, trigger::review);
+                }
             });
         }
+    }
+
+    /** Between the logging of a plan and {@link #followPlan}, the mark under a trigger's id may be another rule's already. */
+    private boolean isOutdated(Trigger trigger) {
+        BuildingPlan plan = context.plan().source();
+        return plan.getVersion() != followedVersion
+                && Inheritances.of(plan, followedVersion).getRulesList().stream()
+                        .anyMatch(heir -> heir.getFrom() == trigger.id || heir.getTo() == trigger.id);
     }
 
     /** A match may end between two stages, so a follow-up carries its firing's cascade on. */
