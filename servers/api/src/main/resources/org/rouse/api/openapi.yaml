@@ -886,7 +886,7 @@ components:
         why: {type: string}
         value: {description: 'A number, a week such as "mon-fri 06:30-18:30", or with except a day''s hours or "off".'}
         except: {type: string, description: "The dates of an exception, such as 2027-12-24..2027-12-26."}
-        reset: {type: boolean, description: "In place of value: takes back the last change, or with except that exception."}
+        reset: {type: boolean, description: "In place of value: takes back every change and exception that is not in the site's files, or with except only that exception."}
     Locks:
       allOf:
         - {$ref: "#/components/schemas/Listed"}

@@ -59,6 +59,7 @@ final class Installation {
                 }
             }
         }
+        ScheduleMarks.put(state, old, plan);
         for (String name : old.devices().keySet()) {
             if (!plan.devices().containsKey(name)) {
                 DeviceFacts.forget(state, name);

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ParallelRequests;
+import org.rouse.client.Bag;
+import org.rouse.client.Hold;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.coordinator.plans.RuleSuccessors;
@@ -103,8 +105,14 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
         }
     }
 
+    /** {@code holds} has those of each device once {@code reader} has read it. */
     static Forecast of(
-            Site site, SiteDifference difference, Before before, Instant when, Function<String, List<Tuple>> reader) {
+            Site site,
+            SiteDifference difference,
+            Before before,
+            Instant when,
+            Map<String, List<Hold>> holds,
+            Function<String, List<Tuple>> reader) {
         Set<Rule> old = new HashSet<>(before.site == null ? List.of() : before.site.rules());
         Predicate<Rule> keepsItsMatch = rule -> before.forebears.containsKey(rule.name())
                 || (!before.bereft.contains(rule.name())
@@ -180,7 +188,12 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                                 .sum()),
                 prospects,
                 acting.stream()
-                        .flatMap(rule -> OutputMove.of(site, rule, contents).stream())
+                        .flatMap(rule -> OutputMove.of(
+                                site,
+                                rule,
+                                contents,
+                                bag -> holds.getOrDefault(formerNames.getOrDefault(bag, bag), List.of()))
+                                .stream())
                         .toList());
     }
 
@@ -255,9 +268,11 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
         return bags;
     }
 
-    static List<Tuple> read(RouseClient client, String bag) {
+    static List<Tuple> read(RouseClient client, String bag, Map<String, List<Hold>> holds) {
         try {
-            return client.read(bag, null, Names.isHealth(bag) ? 10_000 : 1_000).entries().stream()
+            Bag read = client.read(bag, null, Names.isHealth(bag) ? 10_000 : 1_000);
+            holds.put(bag, read.holds());
+            return read.entries().stream()
                     .map(entry -> Tuple.ofPlain(entry.tuple()))
                     .toList();
         } catch (RejectedException rejected) {

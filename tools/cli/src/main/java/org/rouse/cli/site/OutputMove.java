@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.client.Hold;
 import org.rouse.rules.Durations;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.LoopTurns;
@@ -24,12 +26,13 @@ import org.rouse.tuples.Value;
 /**
  * A command that a rule would give after an apply, by the bags as they are now. A hold or an interlock may yet stop it.
  *
- * @param from the present command, if there is one
+ * @param from the present command or the hold that it takes over from, if there is one
  * @param afterMs the rule's {@code when for}
  */
 record OutputMove(
         String rule, String device, String point, @Nullable String from, String to, long afterMs) {
-    static List<OutputMove> of(Site site, Rule written, Function<String, List<Tuple>> contents) {
+    static List<OutputMove> of(
+            Site site, Rule written, Function<String, List<Tuple>> contents, Function<String, List<Hold>> holds) {
         Rule rule = written.runnable();
         List<Tuple> state = rule.isLoop() ? contents.apply(StoreBag.ofLoop(rule)) : List.of();
         for (List<Line> course : rule.courses()) {
@@ -38,14 +41,15 @@ record OutputMove(
             if (Matcher.solve(lines, LoopTurns.supplied(rule, state, Value.of(0)), Forecast.bags(contents))
                     instanceof Matcher.Solution solution) {
                 return solution.effects().stream()
-                        .flatMap(effect -> of(site, rule, effect.eventual(), contents))
+                        .flatMap(effect -> of(site, rule, effect.eventual(), contents, holds.apply(effect.bag())))
                         .toList();
             }
         }
         return List.of();
     }
 
-    private static Stream<OutputMove> of(Site site, Rule rule, Effect effect, Function<String, List<Tuple>> contents) {
+    private static Stream<OutputMove> of(
+            Site site, Rule rule, Effect effect, Function<String, List<Tuple>> contents, List<Hold> holds) {
         SiteDevice device = site.device(effect.bag());
         Entry entry = effect instanceof Effect.Put put
                 ? put.entry()
@@ -55,13 +59,27 @@ record OutputMove(
         }
         Tuple command = entry.tuple();
         Point point = requireNonNull(device.point(((Value.Text) command.get(0)).text()));
-        String from = contents.apply(device.name()).stream()
+        String base = contents.apply(device.name()).stream()
                 .filter(tuple -> tuple.get(0).equals(command.get(0)))
                 .map(tuple -> tuple.get(1).toString())
                 .findFirst()
                 .orElse(null);
         String to =
                 command.size() == 1 ? "released" : command.get(1) + (effect instanceof Effect.Claim ? ", held" : "");
+        String from = base;
+        Hold top = holds.stream()
+                .filter(hold -> hold.point().equals(point.name()) && hold.inForce())
+                .findFirst()
+                .orElse(null);
+        if (top != null) {
+            boolean endsIt =
+                    rule.priority() == Priority.SAFETY && !top.priority().equalsIgnoreCase(Priority.SAFETY.name());
+            if (endsIt || effect instanceof Effect.Claim) {
+                from = Tuple.ofPlain(List.of(top.value())).get(0) + ", held,";
+            } else if (!to.equals(base)) {
+                to += ", beneath a hold";
+            }
+        }
         return point.role() != Point.Role.ACTUATOR || (to.equals(from) && !point.momentary())
                 ? Stream.empty()
                 : Stream.of(new OutputMove(

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.coordinator.plans.IdleEdits;
@@ -85,13 +88,14 @@ public final class PlanCommand implements Callable<Integer> {
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : Forecast.Before.of(inForce, preview, ChangeImpact.disabled(status), status.clusterVersion());
+        Map<String, List<Hold>> held = new ConcurrentHashMap<>();
         Plan plan = new Plan(
                 base,
                 difference,
                 changeImpact,
                 List.copyOf(before.forebears().keySet()),
                 Commissioning.of(inForce, site, client),
-                Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
+                Forecast.of(site, difference, before, Instant.now(), held, bag -> Forecast.read(client, bag, held)),
                 radio.get(),
                 heartbeats.get(),
                 LoopCost.of(site, difference),

@@ -51,6 +51,7 @@ class ForecastTest {
                 SiteDifference.of(BEFORE, after, List.of()),
                 before,
                 Instant.EPOCH,
+                Map.of(),
                 bag -> bags.getOrDefault(bag, List.of()));
 
         assertThat(forecast.rules())
@@ -86,6 +87,7 @@ class ForecastTest {
                 SiteDifference.of(before, after, List.of()),
                 new Forecast.Before(before, Map.of(), Set.of(), Set.of()),
                 Instant.EPOCH,
+                Map.of(),
                 bag -> ClockFace.at(LocalDateTime.of(1970, 1, 1, 0, 0)));
 
         assertThat(forecast.rules())
@@ -109,6 +111,7 @@ class ForecastTest {
                         SiteDifference.of(before, after, List.of()),
                         new Forecast.Before(before, preview.renames(), Set.of(), Set.copyOf(preview.otherPoints())),
                         Instant.EPOCH,
+                        Map.of(),
                         bag -> List.of(Fitness.OK.tuple("h/fan")))
                 .rules()
                 .stream()
@@ -173,6 +176,7 @@ class ForecastTest {
                         SiteDifference.of(BEFORE, after, List.of()),
                         before,
                         Instant.EPOCH,
+                        Map.of(),
                         bag -> bags.getOrDefault(bag, List.of()))
                 .rules()
                 .stream()

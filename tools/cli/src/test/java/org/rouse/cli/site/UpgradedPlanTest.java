@@ -46,6 +46,7 @@ class UpgradedPlanTest {
                 difference,
                 Forecast.Before.of(running, preview, Map.of(), RuleSuccessors.VERSION),
                 Instant.EPOCH,
+                Map.of(),
                 bag -> bag.equals("a/mode") ? List.of(Tuple.of(Value.of(1))) : List.of());
 
         assertThat(difference.rules().changed()).containsExactly("r:a");
