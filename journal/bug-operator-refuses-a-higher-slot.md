@@ -18,7 +18,12 @@ The second fire would have waited behind either. So a part that outranks the oth
 
 **Cost.** A refusal by an overridden controller takes a reading, where the shard answered at once.
 
-**Limits.** Two races still end `nok`. If two lesser parts were both voted before the override, the second cannot begin and nothing passes it, since the priority array takes parts in order.
-And a foreign write to the very slot that Rouse has written and not yet read back looks like a controller that did not keep the value. The soak met the second once in 2,500 seeds, and the first never.
+**Two races that the first fix left.** The soak met the second once in 2,500 seeds, and the first was found by reading.
 
-**Tests.** `BacnetPlantTest` tries every level against every slot under six maps. `rouse soak --bacnet` draws maps, and its check `higher-slot-is-served` wants a cause for every refusal.
+- Two lesser parts were both voted before the override. The second could not begin, and nothing passed it, since the priority array takes parts in order. Now it goes into the array at once, and its lines wait behind the first part's (`OpenLines`).
+  Letting them replace the earlier lines at the same points would have started a pump behind a valve that the operator holds shut. A restarted gateway knows only each point's last line, so there the earlier parts wait for a later one that is held up.
+- A foreign write to the very slot that Rouse has written and not yet read back looks like a controller that did not keep the value. Now the value counts as another writer's from the moment that a command to a higher slot is asked.
+  Counting it so always would keep a hold that a controller merely caps from ever ending. Once it has been outranked, such a hold does stay, under an `override` alarm, until the device is handed back.
+  At first any value that was not kept was given up so. Seed 855 of the soak then had Rouse's own older value, which an ignored write had left, pass for an operator's.
+
+**Tests.** `OutrankingTest` has the races, which the soak no longer excuses. `BacnetPlantTest` tries every level against every slot under six maps. `rouse soak --bacnet` draws maps, and its check `higher-slot-is-served` wants a cause for every refusal.

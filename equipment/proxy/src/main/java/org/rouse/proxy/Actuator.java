@@ -106,6 +106,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
 
     record Seen(Value value, long atUs, long request) {}
 
+    static Actuator standingAt(Command command) {
+        return new Actuator(command, new Stood(command, command.value), List.of(), new Standing());
+    }
+
     /** A commit or the end of a hold has changed the top of the priority array. */
     Actuator want(@Nullable Command next) {
         if (state instanceof Changed changed && (changed.cause != Cause.NOT_KEPT || next == null)) {

@@ -37,7 +37,8 @@ import org.rouse.wire.Op;
  * wanted --all of them stand, and the disk knows it--> acknowledged
  * </pre>
  *
- * A part that outranks every other writer does not wait for parts that those writers hold up. A commit that waits is in RAM alone, since the shard repeats it until it is acknowledged.
+ * Parts that another writer holds up keep no later one from the voter. Its lines go behind theirs, or ahead if it outranks that writer.
+ * A commit that waits is in RAM alone, since the shard repeats it until it is acknowledged.
  */
 final class Commits {
     /** How long the disk may keep a timed hold in force. */
@@ -142,7 +143,7 @@ final class Commits {
         }
         waiting.keySet().removeIf(number -> memory.lock(number) == null);
         given.keySet().removeIf(number -> memory.lock(number) == null);
-        if (!isNextInTurn() || isBlocked()) {
+        if (!isNextInTurn()) {
             return false;
         }
         Part part = waiting.pollFirstEntry().getValue();
@@ -162,7 +163,9 @@ final class Commits {
         if (part != null) {
             open.put(number, part);
             times.put(number, new PartTimes(number, part.ops, memory, outputs));
-            onceOnDisk(part.ops, () -> outputs.command(linesOf(number, part.ops), equipment.rankOf(part.ops)));
+            onceOnDisk(
+                    part.ops,
+                    () -> outputs.command(linesOf(number, part.ops), equipment.rankOf(part.ops), open.size() > 1));
             if (part.ops.stream().anyMatch(op -> op.writes() && timed.contains(op.point()))) {
                 outrunALateDisk();
             }
@@ -214,13 +217,6 @@ final class Commits {
     /** Whether a commit has come that the outputs have yet to be told of. */
     boolean isBusy() {
         return !unwritten.isEmpty() || isNextInTurn();
-    }
-
-    /** Whether a committed part cannot begin before another writer lets go. The priority array takes parts in order, so none can pass it. */
-    boolean isBlocked() {
-        return !waiting.isEmpty()
-                && driver.isStalled()
-                && !outputs.yieldsTo(equipment.rankOf(waiting.firstEntry().getValue().ops));
     }
 
     boolean isForSafety() {
@@ -390,14 +386,14 @@ final class Commits {
             if (Objects.equals(lastAt.get(point), index)) {
                 Command command = command(point, top, false);
                 if (!isWantedAlready(point, command)) {
-                    lines.add(new Outputs.Line(point, command));
+                    lines.add(new Outputs.Line(point, command, timed.contains(point)));
                 } else if (outputs.unsettled().containsKey(point)) {
                     // A release may come just after its hold has run out, and is applied only once that end stands.
-                    lines.add(new Outputs.Line(point, outputs.at(point).wanted()));
+                    lines.add(new Outputs.Line(point, outputs.wantedAtLast(point), false));
                 }
             } else if (ops.get(index) instanceof Op.Put put && memory.holds().highest(point) == null) {
                 StoredTuple passing = new StoredTuple(DeviceTupleIds.put(number, index), put.value(), 0);
-                lines.add(new Outputs.Line(point, command(point, passing, false)));
+                lines.add(new Outputs.Line(point, command(point, passing, false), timed.contains(point)));
             }
         }
         return lines;
@@ -405,7 +401,7 @@ final class Commits {
 
     /** As where a hold covers the line. */
     private boolean isWantedAlready(int point, @Nullable Command command) {
-        Command wanted = outputs.at(point).wanted();
+        Command wanted = outputs.wantedAtLast(point);
         return (wanted == null || command == null)
                 ? Objects.equals(wanted, command)
                 : wanted.tuple() == command.tuple();

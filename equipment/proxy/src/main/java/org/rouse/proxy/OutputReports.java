@@ -1,5 +1,6 @@
 package org.rouse.proxy;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,14 @@ final class OutputReports {
     /** True if the output has moved. */
     boolean take(int point, OutputReport report, List<Value> foreignValues) {
         hindered.compute(point, (same, before) -> report.control() == Control.FREE ? null : report);
-        foreign.compute(point, (same, before) -> foreignValues.isEmpty() ? null : foreignValues.get(0));
+        takeForeign(point, foreignValues);
         return !report.stands().equals(standing.put(point, report.stands()));
+    }
+
+    void takeForeign(int point, List<Value> values) {
+        Comparator<Value> byRank =
+                Comparator.comparingInt(equipment.point(point).readbackCheck()::rank);
+        foreign.compute(point, (same, before) -> values.stream().min(byRank).orElse(null));
     }
 
     @Nullable

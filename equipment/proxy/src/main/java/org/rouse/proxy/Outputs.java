@@ -2,7 +2,6 @@ package org.rouse.proxy;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -46,12 +44,9 @@ final class Outputs {
     private final Map<Integer, Value> lastReadings = new HashMap<>();
     private final Map<Integer, SlotOwners> owners = new HashMap<>();
 
-    /** The points to be written in this order, and then seen together. */
-    private final List<Integer> lines = new ArrayList<>();
-    /** Those of them that a commit has just commanded, each with its later lines in that part. */
-    private final Map<Integer, Queue<Command>> commanded = new HashMap<>();
-    /** The rank of the part that commanded each. */
-    private final Map<Integer, Integer> partRanks = new HashMap<>();
+    private final OpenLines lines = new OpenLines();
+    /** The points of parts from before a start. */
+    private final Set<Integer> inherited = new HashSet<>();
 
     /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
     private boolean adopting;
@@ -63,8 +58,8 @@ final class Outputs {
     private boolean outrunsTheDisk;
     private @Nullable List<KnownOutput> known;
 
-    /** One line of a part. */
-    record Line(int point, @Nullable Command command) {}
+    /** One line of a part. If it {@code replacesATimedHold}, that hold is not written on the way, since it may run out unseen. */
+    record Line(int point, @Nullable Command command, boolean replacesATimedHold) {}
 
     /** What the shard has logged stands in for whatever the disk lacks. */
     Outputs(Equipment equipment, EquipmentStore store, List<KnownOutput> logged, Runnable onSaved) {
@@ -109,8 +104,26 @@ final class Outputs {
         return Collections.unmodifiableMap(unsettled);
     }
 
+    /** After a start, a line that another writer holds up may hide an earlier part's line at its point, so the earlier parts wait too. */
     List<Integer> lines() {
-        return Collections.unmodifiableList(lines);
+        long heldUpPart = inherited.stream()
+                .filter(this::isOutOfHand)
+                .mapToLong(this::wantedPart)
+                .max()
+                .orElse(0);
+        boolean earlierPartsWait =
+                inherited.stream().anyMatch(point -> unsettled.containsKey(point) && wantedPart(point) < heldUpPart);
+        return earlierPartsWait
+                ? lines.points().stream()
+                        .filter(point -> isOutOfHand(point) || overtakes(point))
+                        .toList()
+                : lines.points();
+    }
+
+    /** What is wanted of the point once all its lines are written. */
+    @Nullable
+    Command wantedAtLast(int point) {
+        return lines.last(point).orElse(at(point).wanted());
     }
 
     Signals signals() {
@@ -169,32 +182,36 @@ final class Outputs {
             if (differs || isUnacknowledged.test(command)) {
                 open.add(point);
             }
+            if (isUnacknowledged.test(command)) {
+                inherited.add(point);
+            }
         });
         adopting = false;
         file.touch();
         putInLine(open);
     }
 
-    /** A part has been committed. A point with several lines is written each of them. */
-    void command(List<Line> part, int rank) {
+    /**
+     * A part has been committed. A point with several lines is written each of them.
+     *
+     * @param followsOthers whether earlier parts are open, which another writer has held up
+     */
+    void command(List<Line> part, int rank, boolean followsOthers) {
         if (yieldsTo(rank) && !lines.isEmpty()) {
             commandAhead(part, rank);
             return;
         }
-        Set<Integer> begun = new HashSet<>();
+        Set<Integer> begun = new HashSet<>(followsOthers ? lines.points() : List.of());
         for (Line line : part) {
-            Queue<Command> later = commanded.computeIfAbsent(line.point, first -> new ArrayDeque<>());
             if (begun.add(line.point)) {
-                later.clear();
-                lines.removeIf(point -> point == line.point);
-                change(
-                        line.point,
-                        output -> Objects.equals(output.wanted(), line.command) ? output : output.want(line.command));
-            } else if (line.command != null) {
-                later.add(line.command);
+                lines.addInstead(line.point, rank);
+                wantAtOnce(line.point, line.command);
+            } else if (line.command == null || (followsOthers && line.replacesATimedHold)) {
+                wantAtOnce(line.point, line.command);
+            } else if (!line.command.equals(wantedAtLast(line.point))) {
+                lines.addAfterItsOthers(line.point, line.command);
+                change(line.point, output -> output);
             }
-            lines.add(line.point);
-            partRanks.put(line.point, rank);
         }
     }
 
@@ -202,25 +219,47 @@ final class Outputs {
     private void commandAhead(List<Line> part, int rank) {
         List<Integer> ahead = new ArrayList<>();
         for (Line line : part) {
-            if (!Objects.equals(at(line.point).wanted(), line.command)) {
+            if (!Objects.equals(wantedAtLast(line.point), line.command)) {
                 if (movesPastOthers(line.point, line.command) || !lines.contains(line.point)) {
                     ahead.add(line.point);
-                    partRanks.put(line.point, rank);
                 }
-                commanded.put(line.point, new ArrayDeque<>());
-                change(line.point, output -> output.want(line.command));
+                wantAtOnce(line.point, line.command);
             }
         }
-        lines.removeAll(ahead);
-        lines.addAll(0, ahead);
-        part.stream().map(Line::point).filter(point -> !lines.contains(point)).forEach(lines::add);
+        lines.addAhead(ahead, rank);
+        part.forEach(line -> lines.addIfAbsent(line.point));
+    }
+
+    private void wantAtOnce(int point, @Nullable Command command) {
+        lines.dropLaterCommands(point);
+        change(point, output -> Objects.equals(output.wanted(), command) ? output : output.want(command));
     }
 
     /** A timed hold has run out. */
     void uncover(int point, @Nullable Command command) {
-        change(point, output -> output.want(command));
-        if (command != null && !command.endsHold() && !lines.contains(point)) {
-            lines.add(point);
+        wantAtOnce(point, command);
+        if (command != null && !command.endsHold()) {
+            lines.addIfAbsent(point);
+        }
+    }
+
+    /**
+     * A slot that has another value just after its write may have been written by somebody else. From now on it counts so, if a command of
+     * this rank can then get past it.
+     */
+    void concedeSlotsBelow(int rank) {
+        for (int point : List.copyOf(unsettled.keySet())) {
+            Command wanted = at(point).wanted();
+            if (wanted != null
+                    && rank < rank(point, wanted)
+                    && at(point).state() instanceof Changed changed
+                    && changed.cause() == Cause.NOT_KEPT
+                    && rank(point, Command.of(changed.reading())) == rank(point, wanted)
+                    && ownersAt(point).unsure().contains(changed.reading())) {
+                owners.put(point, ownersAt(point).conceding(changed.reading()));
+                reports.takeForeign(point, ownersAt(point).foreign());
+                put(point, Actuator.standingAt(wanted));
+            }
         }
     }
 
@@ -244,16 +283,13 @@ final class Outputs {
     void confirm() {
         outrunsTheDisk = false;
         lines.clear();
-        commanded.clear();
-        partRanks.clear();
+        inherited.clear();
     }
 
     void change(int point, UnaryOperator<Actuator> transition) {
         put(point, transition.apply(at(point)));
-        Queue<Command> later = commanded.get(point);
-        if (later != null && !later.isEmpty() && !unsettled.containsKey(point)) {
-            lines.remove((Integer) point);
-            change(point, output -> output.want(later.remove()));
+        if (!unsettled.containsKey(point) && !isOutOfHand(point)) {
+            lines.advance(point).ifPresent(next -> change(point, output -> output.want(next)));
         }
     }
 
@@ -436,14 +472,11 @@ final class Outputs {
 
     /** After a start, a part is known only by the tuples that it has left. */
     private int partRank(int point) {
-        Integer rank = partRanks.get(point);
-        return rank != null
-                ? rank
-                : lines.stream()
-                        .filter(other -> wantedPart(other) == wantedPart(point))
-                        .mapToInt(other -> rank(other, at(other).wanted()))
-                        .max()
-                        .orElse(ReadbackCheck.UNRANKED);
+        return lines.partRank(point).orElseGet(() -> lines.points().stream()
+                .filter(other -> wantedPart(other) == wantedPart(point))
+                .mapToInt(other -> rank(other, at(other).wanted()))
+                .max()
+                .orElse(ReadbackCheck.UNRANKED));
     }
 
     private long wantedPart(int point) {
@@ -499,14 +532,9 @@ final class Outputs {
 
     /** In the order of their commits, and so ahead of an open part's lines. */
     private void putInLine(List<Integer> points) {
-        List<Integer> earlier = Stream.concat(lines.stream(), points.stream())
-                .filter(point -> !commanded.containsKey(point) && at(point).wanted() != null)
-                .distinct()
-                .sorted(Comparator.comparingLong(
-                        point -> requireNonNull(at(point).wanted()).tuple()))
-                .toList();
-        lines.removeIf(point -> !commanded.containsKey(point));
-        lines.addAll(0, earlier);
+        lines.addEarlier(points, point -> at(point).wanted() != null, Comparator.comparingLong(point -> requireNonNull(
+                        at(point).wanted())
+                .tuple()));
     }
 
     private Stream<Integer> overrides() {

@@ -12,21 +12,39 @@ import org.rouse.tuples.Value;
 /**
  * Who wrote what is in Rouse's slots of one output, as of the last reading. Equipment does not say, so a value is {@code foreign} unless a
  * write of the gateway's accounts for it. A foreign value counts as another writer of that slot's rank, and is never written over.
+ *
+ * @param unsure those of its own that are like nothing that it wrote, and count only because they followed a write to their slot
  */
-record SlotOwners(List<Value> own, List<Value> foreign) {
+record SlotOwners(List<Value> own, List<Value> foreign, List<Value> unsure) {
     static final SlotOwners NONE = new SlotOwners(List.of(), List.of());
+
+    SlotOwners(List<Value> own, List<Value> foreign) {
+        this(own, foreign, List.of());
+    }
 
     /** After a reading of the slots, the highest first, that {@code output} has yet to be told of. */
     SlotOwners saw(List<Value> slots, Actuator output, ReadbackCheck readbackCheck) {
         List<Value> nextOwn = new ArrayList<>();
         List<Value> nextForeign = new ArrayList<>();
         slots.forEach(slot -> (isOwn(slot, output, readbackCheck) ? nextOwn : nextForeign).add(slot));
-        return new SlotOwners(nextOwn, nextForeign);
+        return new SlotOwners(
+                nextOwn,
+                nextForeign,
+                nextOwn.stream()
+                        .filter(slot ->
+                                own.contains(slot) ? unsure.contains(slot) : !isLikeAWrite(slot, output, readbackCheck))
+                        .toList());
     }
 
     /** An operator has said that whatever is there may be written over. */
     SlotOwners handedBack() {
         return new SlotOwners(Stream.concat(own.stream(), foreign.stream()).toList(), List.of());
+    }
+
+    SlotOwners conceding(Value slot) {
+        return new SlotOwners(
+                own.stream().filter(each -> !each.equals(slot)).toList(),
+                Stream.concat(foreign.stream(), Stream.of(slot)).toList());
     }
 
     Set<Integer> foreignRanks(ReadbackCheck readbackCheck) {
@@ -37,6 +55,7 @@ record SlotOwners(List<Value> own, List<Value> foreign) {
     List<Value> covered(Actuator output, ReadbackCheck readbackCheck) {
         Stood stood = output.stood();
         return own.stream()
+                .filter(slot -> !unsure.contains(slot))
                 .filter(slot -> stood == null
                         || !readbackCheck.shows(slot, stood.command().value()))
                 .toList();
@@ -60,6 +79,15 @@ record SlotOwners(List<Value> own, List<Value> foreign) {
                         && readbackCheck.rank(value) < readbackCheck.rank(highest))
                 .findFirst()
                 .orElse(highest);
+    }
+
+    private static boolean isLikeAWrite(Value slot, Actuator output, ReadbackCheck readbackCheck) {
+        Stream<Command> commands = Stream.concat(
+                Stream.ofNullable(output.wanted()),
+                Stream.ofNullable(output.stood()).map(Stood::command));
+        return Stream.concat(commands.map(Command::value), output.inDoubt().stream())
+                .anyMatch(written ->
+                        readbackCheck.shows(slot, written) || readbackCheck.mayBeRounded(slot, written, true));
     }
 
     private boolean isOwn(Value slot, Actuator output, ReadbackCheck readbackCheck) {

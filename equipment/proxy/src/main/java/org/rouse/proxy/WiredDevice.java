@@ -299,6 +299,9 @@ final class WiredDevice {
     private boolean judge(Asked part) {
         Prepare prepare = part.prepare;
         List<Op> ops = MessageTranslator.ops(prepare.getOpsList());
+        if (ops.stream().anyMatch(Op::writes)) {
+            outputs.concedeSlotsBelow(equipment.rankOf(ops));
+        }
         Answer answer = answerOfTheEquipment(prepare, ops);
         Verdict verdict = answer != Answer.OK
                 ? new Verdict.Declined(answer)
@@ -324,7 +327,7 @@ final class WiredDevice {
         }
         boolean isLesserRead =
                 ops.stream().noneMatch(Op::writes) && prepare.getEffort().getUrgency() != Effort.Lane.SAFETY;
-        if (isLesserRead || commits.isBlocked()) {
+        if (isLesserRead) {
             return Answer.REFUSED;
         }
         boolean followsALesserPart = memory.locks().stream()

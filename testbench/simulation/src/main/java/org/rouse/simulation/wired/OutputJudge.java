@@ -118,8 +118,7 @@ final class OutputJudge {
             if (!takeover.device().equals(device)
                     || !(takeover.point() == null
                             || takeover.point().equals(output.name().point()))
-                    || precedesTheInitialValue(takeover)
-                    || mayPassForARestart(takeover)) {
+                    || precedesTheInitialValue(takeover)) {
                 continue;
             }
             long endUs = history.handBacks.stream()
@@ -150,18 +149,6 @@ final class OutputJudge {
     private boolean precedesTheInitialValue(Takeover takeover) {
         return takeover.point() != null
                 && moves.stream().noneMatch(move -> move.write() != null && move.atUs() <= takeover.beganUs());
-    }
-
-    /** A point that changes while a commit to it is open and the drive is unwatched is written once more, as docs/guide/modbus.md says. */
-    private boolean mayPassForARestart(Takeover takeover) {
-        boolean wasUnwatched = calm.troubles().stream()
-                .anyMatch(trouble -> trouble.fromUs() != takeover.beganUs()
-                        && trouble.touches(device, takeover.beganUs() - calm.boundUs(), takeover.seenUs()));
-        return takeover.point() != null
-                && wasUnwatched
-                && commanded.commands().stream()
-                        .anyMatch(command -> command.proposedUs() <= takeover.seenUs()
-                                && commanded.appliedUs(command) >= takeover.beganUs());
     }
 
     private void aValueThatStandsIsNotWrittenAgain() {

@@ -127,8 +127,7 @@ final class PlantFaults {
         long fromUs = moment();
         Trouble trouble = new Trouble(Kind.INTERFERENCE, controller.name, fromUs, fromUs + lastsUs());
         strike(trouble, "somebody has slot " + slot + " of " + controller.name, begins -> {
-            // Between a write and its read-back, it looks like a controller that did not keep that write.
-            if (begins && !plant.controller(controller).awaitsReadBack("speed", slot)) {
+            if (begins) {
                 plant.history.foreignCommands.add(new PlantHistory.ForeignCommand(slot, trouble));
             }
             plant.controller(controller).command("speed", slot, begins ? value : null);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.link.BacnetAddress;
 import org.rouse.messages.proto.Alarm;
@@ -42,10 +43,11 @@ final class FanOnTrial<E> {
     private final WiredCampus site;
     private int keys;
 
-    /** What the equipment itself has seen. */
+    /** What the equipment has been written, and the moments at which a test acts. */
     static final class Watch implements SimulatedDrive.Observer {
         final List<Double> writes = new ArrayList<>();
         Runnable beforeRequest = () -> {};
+        Runnable atDecision = () -> {};
 
         @Override
         public void asked() {
@@ -94,7 +96,7 @@ final class FanOnTrial<E> {
                                 coding.scale(),
                                 coding.lowWordFirst() ? "low-first" : "high-first",
                                 tolerance)));
-        return new FanOnTrial<>(clock, drive, watch, campus(clock, files, Map.of("fan", bridge)));
+        return new FanOnTrial<>(clock, drive, watch, campus(clock, files, watch, Map.of("fan", bridge)));
     }
 
     /** A controller that is polled. Its sensor {@code temp} puts a tuple into {@code b/cold} each time it falls below zero. */
@@ -128,7 +130,7 @@ final class FanOnTrial<E> {
                 """,
                 "rules/cold.rules",
                 "bag b/cold\nrule cold; when; rd b/fan (\"temp\", < 0); do; put b/cold (1); end"));
-        WiredCampus site = campus(clock, files, Map.of());
+        WiredCampus site = campus(clock, files, watch, Map.of());
         site.bacnet().attach(address, controller);
         return new FanOnTrial<>(clock, controller, watch, site);
     }
@@ -155,12 +157,24 @@ final class FanOnTrial<E> {
     }
 
     Decision submit(Urgency urgency, String lines) {
-        Submit.Builder submit = Submit.newBuilder()
-                .setKey("k" + ++keys)
-                .setLines(lines)
-                .setUrgency(urgency)
-                .setDeadlineMs(10_000);
-        return ask(ShardRequest.newBuilder().setSubmit(submit)).getAnswer().getDecision();
+        return submitTogether(urgency, lines).get(0);
+    }
+
+    List<Decision> submitTogether(Urgency urgency, String... transactions) {
+        List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
+        for (String lines : transactions) {
+            Submit.Builder submit = Submit.newBuilder()
+                    .setKey("k" + ++keys)
+                    .setLines(lines)
+                    .setUrgency(urgency)
+                    .setDeadlineMs(10_000);
+            replies.add(site.campus()
+                    .request("b", ShardRequest.newBuilder().setSubmit(submit).build()));
+            clock.advance(500);
+        }
+        return replies.stream()
+                .map(reply -> site.await(reply).getAnswer().getDecision())
+                .toList();
     }
 
     Decision put(Object speed) {
@@ -201,7 +215,8 @@ final class FanOnTrial<E> {
         return site.await(site.campus().request("b", request.build()));
     }
 
-    private static WiredCampus campus(VirtualClock clock, SiteFiles files, Map<String, SimulatedBridge> bridges) {
-        return new WiredCampus(clock, files, bridges, 1, 1, new MemoryRecorder(), decision -> {});
+    private static WiredCampus campus(
+            VirtualClock clock, SiteFiles files, Watch watch, Map<String, SimulatedBridge> bridges) {
+        return new WiredCampus(clock, files, bridges, 1, 1, new MemoryRecorder(), decision -> watch.atDecision.run());
     }
 }
