@@ -11,3 +11,4 @@
 **Cost.** Orders in the 2 to 3 s until then must be published again. An order that a failing link holds up can still be as late as the keep-alive allows, which is 20 s: MQTT dates no message.
 
 **Test.** `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill`.
+`anOrderThatASilentLinkHasHeldUpIsNotRun` shows what is still open, and is expected to fail.

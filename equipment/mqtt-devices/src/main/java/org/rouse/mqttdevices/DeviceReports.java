@@ -67,7 +67,7 @@ final class DeviceReports {
     }
 
     /** A bad message changes no reading. */
-    Kind take(TopicInbox.Message message, long atUs, long wallUs, ZigbeeSettings.Stated bridge)
+    Kind take(TopicInbox.Message message, long atUs, long nowUs, long wallUs, ZigbeeSettings.Stated bridge)
             throws BadPayloadException {
         boolean neverEchoes = bridge.neverEchoes();
         ReportStamp before = message.followsGap() ? null : previous;
@@ -91,7 +91,7 @@ final class DeviceReports {
         Kind kind;
         if (spec.getStamp().isEmpty() || (stamp != null && isNew(stamp, before, wallUs))) {
             newest = stamp;
-            heardUs = atUs;
+            heardUs = Math.min(atUs, nowUs - (stamp == null ? 0 : stamp.ageUs(wallUs)));
             count++;
             echoed.entrySet().removeIf(echo -> neverEchoes || !echo.getValue().equals(values.get(echo.getKey())));
             kind = bridge.caches() ? believeChanges(earlier, values) : believe(values);

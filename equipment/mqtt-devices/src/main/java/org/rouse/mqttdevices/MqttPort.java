@@ -141,7 +141,7 @@ final class MqttPort implements Port {
         Optional<String> outage = link.outage();
         if (outage.isPresent() || !reports.isHeard(loop.nowUs())) {
             return new Unanswered(outage.orElseGet(() -> "it has not reported on " + spec.getStateTopic()
-                    + (reports.count() == 0 ? " yet" : " within its mqtt_max_age_s")));
+                    + (reports.count() == 0 ? " yet" : " within its mqtt_max_age_s, by this gateway's clock")));
         }
         Map<Integer, Value> byPoint = new HashMap<>();
         Map<Integer, Value> mayBeEchoes = new HashMap<>();
@@ -179,7 +179,7 @@ final class MqttPort implements Port {
 
     private void take(TopicInbox.Message message, long atUs) {
         try {
-            switch (reports.take(message, atUs, loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
+            switch (reports.take(message, atUs, loop.nowUs(), loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
                 case REPORT -> IntStream.range(0, fields.size()).forEach(listener);
                 case PARTLY_CACHED -> {
                     IntStream.range(0, fields.size()).forEach(listener);

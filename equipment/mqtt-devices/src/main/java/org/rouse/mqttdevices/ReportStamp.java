@@ -31,6 +31,11 @@ record ReportStamp(long number, boolean isTime) {
         }
     }
 
+    /** The least that a message with this stamp has aged. A counter tells nothing of that. */
+    long ageUs(long wallUs) {
+        return isTime ? 1_000 * Math.max(0, wallUs / 1_000 - Math.max(0, number) - CLOCK_SLACK_MS) : 0;
+    }
+
     boolean isPresent(long wallUs) {
         return isTime && Math.abs((double) number - wallUs / 1_000.0) <= CLOCK_SLACK_MS;
     }

@@ -135,6 +135,17 @@ class MqttPortTest {
     }
 
     @Test
+    void aBacklogIsAsOldAsItsTimeStampsSay() {
+        publish("{'n':1799999800,'t':1}", "{'n':1799999900,'t':2}");
+        assertThat(read()).contains("has not reported");
+
+        publish("{'n':1799999950,'t':3}");
+        assertThat(read()).contains("1=3");
+        clock.advance(15_000_000);
+        assertThat(read()).contains("has not reported");
+    }
+
+    @Test
     void aFieldThatLaterReportsLackHasNoReadingPastItsAge() {
         publish("{'n':1}", "{'n':2,'t':1}");
         clock.advance(61_000_000);

@@ -8,11 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.client.AlarmWatch;
@@ -23,6 +25,7 @@ import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.mqtt.UnconfirmedEvents.Gap;
+import org.rouse.rules.Names;
 import org.rouse.site.ListedPoint;
 
 /**
@@ -40,6 +43,7 @@ public final class Bridge implements RouseClient.Watcher {
     private final @Nullable PublishedTransactions orders;
     private final Consumer<String> log;
     private final Map<String, Readings> readings = new HashMap<>();
+    private final LeftoverReadings leftovers;
     private final UnconfirmedEvents outbox;
     private final AlarmList alarms;
     private final AlarmWatch alarmWatch = new AlarmWatch();
@@ -63,6 +67,7 @@ public final class Bridge implements RouseClient.Watcher {
         this.cluster = cluster;
         this.log = log;
         broker = new Broker(settings, prefix, log);
+        leftovers = new LeftoverReadings(broker, log);
         outbox = new UnconfirmedEvents(broker);
         alarms = new AlarmList(broker);
         orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;
@@ -134,6 +139,7 @@ public final class Bridge implements RouseClient.Watcher {
         readings.values().forEach(Readings::startAgain);
         outbox.sendAgain();
         alarms.startAgain();
+        leftovers.seek();
         state = "";
     }
 
@@ -156,6 +162,22 @@ public final class Bridge implements RouseClient.Watcher {
         }
         gone.forEach(
                 building -> Objects.requireNonNull(readings.remove(building)).keepOnly(Set.of()));
+        deleteLeftovers(status);
+    }
+
+    /** A coordinator that knows of no building may only have yet to learn the site. */
+    private void deleteLeftovers(Status status) {
+        Set<String> buildings =
+                status.buildings().stream().map(Status.Building::name).collect(Collectors.toSet());
+        leftovers.forget(
+                device -> readingsOf(device).filter(each -> each.has(device)).isPresent());
+        leftovers.delete(device -> readingsOf(device)
+                .map(each -> each.isKnownToLack(device))
+                .orElse(!buildings.isEmpty() && !buildings.contains(Names.building(device))));
+    }
+
+    private Optional<Readings> readingsOf(String device) {
+        return Optional.ofNullable(readings.get(Names.building(device)));
     }
 
     private void readUnits(long version) {

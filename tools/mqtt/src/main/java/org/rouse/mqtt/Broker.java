@@ -22,7 +22,7 @@ import org.rouse.broker.BrokerSettings;
 /**
  * The connection to the broker, which any thread may publish on. Topics are given without the prefix.
  *
- * <p>Every session starts clean and asks for no retained message, so an order that was published while the bridge was
+ * <p>Every session starts clean and asks for no retained order, so one that was published while the bridge was
  * away is never carried out late.
  */
 final class Broker {
@@ -115,6 +115,31 @@ final class Broker {
             disconnect();
             throw refused;
         }
+    }
+
+    /** Hands over the rest of each topic under {@code parent} that has a retained message, on the connection's thread. */
+    void listRetained(String parent, Consumer<String> found, Consumer<String> failed) {
+        String start = prefix + parent + "/";
+        var unused = client.subscribeWith()
+                .topicFilter(start + "#")
+                .qos(MqttQos.AT_MOST_ONCE)
+                .callback(message -> {
+                    String topic = message.getTopic().toString();
+                    if (message.isRetain() && topic.startsWith(start)) {
+                        found.accept(topic.substring(start.length()));
+                    }
+                })
+                .send()
+                .whenComplete((granted, failure) -> {
+                    if (failure != null) {
+                        failed.accept(String.valueOf(failure.getMessage()));
+                    }
+                });
+    }
+
+    void stopListing(String parent) {
+        var unused =
+                client.unsubscribeWith().topicFilter(prefix + parent + "/#").send();
     }
 
     /** Waits while too many are unacknowledged. One that the broker refuses or never gets is counted. */

@@ -18,9 +18,12 @@ import org.rouse.client.RouseClient;
 
 /** Keeps one building's devices on the broker, each as a retained message. */
 final class Readings {
+    static final String TOPIC = "readings";
+
     private final DeviceChanges changes;
     private final Broker broker;
     private final Map<String, byte[]> published = new HashMap<>();
+    private boolean hasSeenAll;
 
     private record Reading(
             String health,
@@ -54,7 +57,16 @@ final class Readings {
         });
         if (seen == DeviceChanges.Seen.ALL) {
             keepOnly(names);
+            hasSeenAll = true;
         }
+    }
+
+    boolean has(String device) {
+        return published.containsKey(device);
+    }
+
+    boolean isKnownToLack(String device) {
+        return hasSeenAll && !has(device);
     }
 
     void keepOnly(Set<String> devices) {
@@ -84,7 +96,7 @@ final class Readings {
         }
     }
 
-    private static String topic(String device) {
-        return "readings/" + device;
+    static String topic(String device) {
+        return TOPIC + "/" + device;
     }
 }

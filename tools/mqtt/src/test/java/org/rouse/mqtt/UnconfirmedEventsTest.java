@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RouseClient;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.platform.PauseDetector;
 
 @Timeout(120)
@@ -211,6 +213,66 @@ class UnconfirmedEventsTest {
                                 .build());
 
                 assertThat(readThrough("again", link.getInputStream())).contains("p/answers/k", "waited too long");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(
+            name = "mqtt-order-runs-long-after-bridge-went-away",
+            failsWith = "an order that its link held up for 15 s")
+    void anOrderThatASilentLinkHasHeldUpIsNotRun() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            AtomicLong nowUs = new AtomicLong();
+            RouseClient cluster = new RouseClient(
+                            List.of(URI.create("http://127.0.0.1:" + coordinator.getLocalPort())), "token")
+                    .withPatience(Duration.ofMillis(500));
+            PublishedTransactions orders = new PublishedTransactions(
+                    cluster, broker, line -> {}, new PauseDetector(5_000_000, nowUs::get, nowUs::get));
+            try (Socket link = connect(broker, server)) {
+                BiConsumer<String, Mqtt5Publish> receiver = orders.receiver();
+                Mqtt5Publish order = Mqtt5Publish.builder()
+                        .topic("p/transactions/k")
+                        .payload("{\"lines\":\"put b1/door (1)\",\"deadline_ms\":100}".getBytes(ISO_8859_1))
+                        .build();
+                while (nowUs.addAndGet(1_000_000) < 15_000_000) {
+                    assertThat(orders.needsANewConnection()).isFalse();
+                }
+                receiver.accept("k", order);
+
+                assertThat(readThrough("publish it again", link.getInputStream()))
+                        .as("an order that its link held up for 15 s")
+                        .contains("waited too long");
+            }
+        }
+    }
+
+    @Test
+    void whatAnEarlierBridgeLeftOfARemovedDeviceIsDeletedOnceThatIsKnownToBeGone() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            LeftoverReadings leftovers = new LeftoverReadings(broker, line -> {});
+            try (Socket link = connect(broker, server)) {
+                leftovers.seek();
+                InputStream in = link.getInputStream();
+                String request = readThrough("p/readings/#", in);
+                int id = request.indexOf(0x82) + 2;
+                StringBuilder answers = new StringBuilder("\220\4" + request.substring(id, id + 2) + "\0\0");
+                for (String device : List.of("b/kept", "b/gone")) {
+                    answers.append("\61\26\0\21p/readings/" + device + "\0{}");
+                }
+                link.getOutputStream().write(answers.toString().getBytes(ISO_8859_1));
+
+                StringBuilder got = new StringBuilder();
+                while (got.indexOf("p/readings/b/gone") < 0) {
+                    leftovers.delete(device -> false);
+                    leftovers.delete("b/gone"::equals);
+                    Thread.sleep(200);
+                    got.append(new String(in.readNBytes(in.available()), ISO_8859_1));
+                }
+                assertThat(got).doesNotContain("b/kept");
             }
         }
     }

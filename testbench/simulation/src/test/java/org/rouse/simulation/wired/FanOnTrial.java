@@ -3,11 +3,13 @@ package org.rouse.simulation.wired;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.link.BacnetAddress;
 import org.rouse.messages.proto.Alarm;
@@ -41,6 +43,7 @@ final class FanOnTrial<E> {
     final E equipment;
     final Watch watch;
     private final WiredCampus site;
+    private final Map<String, String> files;
     private int keys;
 
     /** What the equipment has been written, and the moments at which a test acts. */
@@ -60,7 +63,8 @@ final class FanOnTrial<E> {
         }
     }
 
-    private FanOnTrial(VirtualClock clock, E equipment, Watch watch, WiredCampus site) {
+    private FanOnTrial(VirtualClock clock, E equipment, Watch watch, SiteFiles files, WiredCampus site) {
+        this.files = new HashMap<>(files.files());
         this.clock = clock;
         this.equipment = equipment;
         this.watch = watch;
@@ -96,7 +100,7 @@ final class FanOnTrial<E> {
                                 coding.scale(),
                                 coding.lowWordFirst() ? "low-first" : "high-first",
                                 tolerance)));
-        return new FanOnTrial<>(clock, drive, watch, campus(clock, files, watch, Map.of("fan", bridge)));
+        return new FanOnTrial<>(clock, drive, watch, files, campus(clock, files, watch, Map.of("fan", bridge)));
     }
 
     /** A controller that is polled. Its sensor {@code temp} puts a tuple into {@code b/cold} each time it falls below zero. */
@@ -132,7 +136,7 @@ final class FanOnTrial<E> {
                 "bag b/cold\nrule cold; when; rd b/fan (\"temp\", < 0); do; put b/cold (1); end"));
         WiredCampus site = campus(clock, files, watch, Map.of());
         site.bacnet().attach(address, controller);
-        return new FanOnTrial<>(clock, controller, watch, site);
+        return new FanOnTrial<>(clock, controller, watch, files, site);
     }
 
     /** Runs {@code begin} before the request of that number from now, and {@code end} before the one that is {@code count} later. */
@@ -149,6 +153,12 @@ final class FanOnTrial<E> {
 
     void pass(int seconds) {
         clock.advance(seconds * 1_000_000L);
+    }
+
+    void editSite(UnaryOperator<String> edit) {
+        files.replaceAll((name, text) -> edit.apply(text));
+        site.await(site.campus().apply(SiteFiles.of(files)));
+        pass(20);
     }
 
     void restartGateway() {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HandBack;
@@ -194,6 +195,32 @@ class MqttDevicesTest {
         }
 
         assertThat(ward.alarms()).contains("override");
+    }
+
+    @Test
+    @KnownBug(name = "mqtt-echo-passes-for-a-report", failsWith = "a command that was only echoed")
+    void anEchoWithTheStampOfAReportThatWasMissedConfirmsNothing() {
+        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        ward.valve.die(true);
+        ward.commit(PUT);
+        ward.valve.publishVerbatim("{\"fCnt\":4,\"object\":{\"position\":60}}");
+        ward.pass(2);
+
+        assertThat(ward.lastPart()).as("a command that was only echoed").isEqualTo(PartState.State.PENDING);
+    }
+
+    @Test
+    @KnownBug(name = "mqtt-backlog-passes-for-fresh", failsWith = "a read of a valve that died a minute ago")
+    void aCountedReportThatABridgeDeliversLateIsNotFresh() {
+        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        ward.valve.die(true);
+        ward.pass(60);
+        ward.valve.publishVerbatim("{\"fCnt\":4,\"object\":{\"position\":0,\"temperature\":20}}");
+        ward.pass(2);
+
+        assertThat(ward.submit(READ, Urgency.NORMAL).getOutcome())
+                .as("a read of a valve that died a minute ago")
+                .isEqualTo(Outcome.ABORTED);
     }
 
     private static final class Ward {

@@ -1,0 +1,67 @@
+package org.rouse.simulation.wired;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.PartState;
+import org.rouse.simulation.equipment.Coding;
+import org.rouse.simulation.equipment.DrivePoint.Rounding;
+import org.rouse.simulation.equipment.SimulatedDrive;
+
+class OpenModbusBugsTest {
+    @Test
+    @KnownBug(name = "ignored-write-passes-for-rounding", failsWith = "a write that was ignored")
+    void aSmallChangeThatADriveAcceptsAndIgnoresIsNotApplied() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 0.1);
+        fan.apply(20);
+        fan.equipment.ail(SimulatedDrive.Ailment.IGNORES_WRITES, true);
+        assertThat(fan.put(20.3).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        fan.pass(5);
+
+        assertThat(fan.lastPart()).as("a write that was ignored").isNotEqualTo(PartState.State.APPLIED);
+    }
+
+    @Test
+    @KnownBug(name = "rename-writes-initial", failsWith = "the speed of a renamed fan")
+    void aFanThatIsRenamedWithoutAHardwareIdRunsOn() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(80);
+        fan.editSite(text -> text.replace("b/fan", "b/supply"));
+
+        assertThat(fan.equipment.value("speed"))
+                .as("the speed of a renamed fan")
+                .isEqualTo(80);
+    }
+
+    @Test
+    @KnownBug(name = "modbus-repeats-and-halves", failsWith = "the values that the drive has had")
+    void aWideValueStaysInItsRangeWhileFunction6WritesIt() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT32, 0.001);
+        fan.apply(60);
+        fan.apply(70);
+
+        assertThat(fan.watch.writes).as("the values that the drive has had").allMatch(value -> value <= 100);
+    }
+
+    @Test
+    @KnownBug(name = "modbus-repeats-and-halves", failsWith = "the writes of one command")
+    void aWriteOnlyPointIsWrittenOnceThoughItsGatewayDiesAtTheWrite() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "write_only").replace("high-first,", "high-first,yes"));
+        fan.watch.atDecision = () -> fan.duringRequests(1, 1, fan::restartGateway, () -> {});
+        assertThat(fan.put(1).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        fan.pass(20);
+
+        assertThat(fan.watch.writes)
+                .isNotEmpty()
+                .as("the writes of one command")
+                .hasSize(1);
+    }
+
+    private static FanOnTrial<SimulatedDrive> fan(Coding.Type type, double scale) {
+        return FanOnTrial.onModbus(new Coding(type, scale, 0, false, false), Rounding.NONE, "");
+    }
+}
