@@ -33,6 +33,9 @@ final class ScopeFilter {
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{Nd}\\p{Cf}_.:/-]++");
     private static final Pattern STOPS = Pattern.compile("(?<![.:/])[.:/]++$");
 
+    /** Each of these stands for the alarms of a whole building or cell, so a zone that could not see it would seem to be well. */
+    private static final Set<String> WIDE_KINDS = Set.of("halted", "paused", "unserved", "radio", "unheard");
+
     private final TreeScope scope;
     private final String holder;
     private final Set<String> buildings;
@@ -219,7 +222,8 @@ final class ScopeFilter {
     }
 
     private Optional<Alarm> alarm(String building, Alarm alarm) {
-        if (!isAbout(scope, building, alarm.getSubject(), alarm.getText())) {
+        boolean isWide = WIDE_KINDS.contains(alarm.getKind()) && scope.overlaps(building);
+        if (!isWide && !isAbout(scope, building, alarm.getSubject(), alarm.getText())) {
             return Optional.empty();
         }
         Alarm.Builder shown = alarm.toBuilder()

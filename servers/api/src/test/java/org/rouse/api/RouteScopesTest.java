@@ -20,6 +20,7 @@ import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardStatus;
 
 /** How a token's scope applies to each route. checks/demo/test_people.py checks the answers of a real cluster. */
 class RouteScopesTest extends ApiFixture {
@@ -162,6 +163,21 @@ class RouteScopesTest extends ApiFixture {
         assertThat(send("ward", "GET", "/v1/status", "").get().body())
                 .contains("b1/fan")
                 .doesNotContain("b2");
+    }
+
+    @Test
+    void aRoleOnOneZoneSeesTheAlarmsThatStandForItsWholeBuildingOrACell() {
+        TokenGrant ward = new TokenGrant("ward", List.of(ScopedRole.parse("operator@b1/ward")), null, false);
+        ShardStatus.Builder status = ShardStatus.newBuilder();
+        for (String alarm : List.of("paused b1", "halted b1", "unserved b1/gw", "silent b1/lab/fan", "raised b1")) {
+            status.addAlarmsBuilder().setKind(alarm.split(" ", -1)[0]).setSubject(alarm.split(" ", -1)[1]);
+        }
+
+        assertThat(new ScopeFilter(ward, cluster).status("b1", status.build()).getAlarmsList())
+                .extracting(alarm -> alarm.getKind() + " " + alarm.getSubject())
+                .containsExactly("paused b1", "halted b1", "unserved (out of scope)");
+        assertThat(new ScopeFilter(ward, cluster).status("b2", status.build()).getAlarmsList())
+                .isEmpty();
     }
 
     @Test
