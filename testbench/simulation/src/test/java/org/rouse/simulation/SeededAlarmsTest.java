@@ -104,6 +104,15 @@ class SeededAlarmsTest {
     }
 
     @Test
+    void aRulesAlarmOutlastsARestoreWhileItsProbeIsBroken() {
+        read(900);
+        read(BROKEN);
+        restoreIntoANewCluster();
+
+        compare(Cause.RULE, false, false);
+    }
+
+    @Test
     void anAlarmThatAGatewaysOutageHeldBackGetsItsWholeTimeBeforeItEscalates() {
         shop.withoutGateways(() -> {
             turnTheSecondProbe();

@@ -11,6 +11,7 @@ import java.util.Spliterators;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Expression;
@@ -33,6 +34,9 @@ import org.rouse.tuples.Value;
  * Neither depends on which leader saw the firing.
  */
 final class AlarmCauses {
+    /** An aggregate takes a device in again by a transaction, which may have to wait for its readers. */
+    private static final long RECOUNTED_WITHIN_US = 5_000_000;
+
     private final LeaderContext context;
     private final List<Line> when;
     private final List<Line> alarmLines;
@@ -141,14 +145,22 @@ final class AlarmCauses {
 
     private boolean isBlind(Line.Seek line) {
         if (context.plan().derivations().get(line.bag()) instanceof Aggregate aggregate) {
-            return aggregate.devices().stream().anyMatch(device -> isWitness(device) && isLeftOut(device));
+            return aggregate.devices().stream()
+                    .anyMatch(device -> isWitness(device) && (isLeftOut(device) || isJustBack(device)));
         }
         DeviceSpec device = context.plan().devices().get(line.bag());
         return device != null
                 && !device.getOutOfService()
                 && isWitness(line.bag())
-                && context.state().device(line.bag()).unreadable(device).stream()
-                        .anyMatch(point -> line.fields().get(0).condition().accepts(Value.of(point)));
+                && device.getPointsList().stream()
+                        .anyMatch(point -> point.getRole() == PointSpec.Role.SENSOR
+                                && line.fields().get(0).condition().accepts(Value.of(point.getName()))
+                                && context.state().shardBags().entries(line.bag()).stream()
+                                        .noneMatch(entry -> entry.tuple().get(0).equals(Value.of(point.getName()))));
+    }
+
+    private boolean isJustBack(String device) {
+        return context.steadyUs() - context.state().device(device).diagnosedUs() < RECOUNTED_WITHIN_US;
     }
 
     private boolean isWitness(String device) {
