@@ -1,6 +1,6 @@
 # A branch in doubt blinds a sensor
 
-**Open.**
+**The lock is a limit. The reading now reaches people.**
 
 **Showed.** A branch had read a smoke sensor and promised, and then its home lost its majority. The sensor stayed locked and held its readings back, so its own building's smoke rule never fired.
 
@@ -27,6 +27,10 @@ The sensor's shard hears the same in both runs, so if the lock is to end it must
 
 So a design with one logged commit point, in which a device keeps what it has vouched for until it hears the outcome, has this wait. It is the blocking of two-phase commit, and ends when the home has a majority again.
 
-**Meanwhile.** After 10 s an `in-doubt` alarm names each bag that is held, the transaction and its home. It is no fix.
+**What people are told.** After 10 s an `in-doubt` alarm names each bag that is held. It does not say what the sensor reads, and a `safety` rule whose home is the lost building raises nothing.
+So once the home has been quiet for 3 s, a new reading of a locked sensor that a `safety` rule or a limit reads opens the critical alarm `locked-reading`, with the value.
 
-**Test.** `LateMessagesTest.aSensorThatAPreparedBranchOnlyReadIsLetGoInThirtySecondsThoughItsHomeStaysAway`, as an expected failure. The test after it shows the alarm.
+The firmware could hide it too. It kept at most 64 readings behind a lock, and then reported no more. Now the newest that it keeps gives way, and each is still reported. Older firmware raises `overflow` there.
+
+**Test.** `LateMessagesTest.aLockedSensorsNewReadingIsACriticalAlarmIfSomethingVitalReadsIt` and `SamplesTest.aSensorThatIsLockedForLongReportsEveryReadingAndPublishesNoneUntilItIsReleased`.
+The lock itself is the expected failure `LateMessagesTest.aSensorThatAPreparedBranchOnlyReadIsLetGoInThirtySecondsThoughItsHomeStaysAway`.

@@ -14,4 +14,4 @@ One at the start would not do: under a lock that lasts, it is logged long before
 
 **Cost.** Two samples for each gap. It needs the new firmware and cluster version 3. A match that had fired, and that ended and began again within the gap, does not fire again; [the alarm](bug-full-backlog-hides-a-match.md) says that it may have been missed.
 
-**Tests.** `BlindTimeTest.readingsThatFoundNoRoomInAnOutageStartItAgainAndRaiseAnAlarm`, and `SamplesTest.readingsThatAreHeldBackForLongLeaveAGapWithAnOverflowAtEachEnd`.
+**Tests.** `BlindTimeTest.readingsThatFoundNoRoomInAnOutageStartItAgainAndRaiseAnAlarm`, and `SamplesTest.readingsThatFindNoRoomLeaveAGapWithAnOverflowAtEachEnd`.

@@ -12,6 +12,8 @@ import static org.rouse.device.Rig.put;
 import static org.rouse.device.Rig.release;
 
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.RamBudget;
@@ -232,24 +234,34 @@ class SamplesTest {
     }
 
     @Test
-    void readingsThatAreHeldBackForLongLeaveAGapWithAnOverflowAtEachEnd() {
+    void aSensorThatIsLockedForLongReportsEveryReadingAndPublishesNoneUntilItIsReleased() {
         rig.sense(PPM, 1200);
         rig.tell(prepare(1, 1, highPpm()));
-        for (int ppm = 1; ppm <= 100; ppm++) {
+        for (int ppm = 1; ppm <= 200; ppm++) {
             rig.sense(PPM, ppm);
+            rig.board.runMs(5_000);
+            assertThat(rig.last(Sample.class).value()).isEqualTo(Value.of(ppm));
             rig.logAll();
         }
-        rig.board.runMs(5_000);
-        assertThat(rig.last(Sample.class).kind()).isEqualTo(Sample.Kind.OVERFLOW);
-        long begins = rig.last(Sample.class).number();
-        rig.forgetHistory();
+        assertThat(rig.bag()).contains("ppm=1200");
         rig.tell(release(1));
-        rig.board.runMs(100);
 
-        assertThat(rig.all(Sample.class))
-                .filteredOn(sample -> sample.number() > begins)
-                .extracting(Sample::kind)
-                .startsWith(Sample.Kind.OVERFLOW, Sample.Kind.READING);
+        assertThat(rig.bag()).contains("ppm=200");
+    }
+
+    @Test
+    void readingsThatFindNoRoomLeaveAGapWithAnOverflowAtEachEnd() {
+        for (int ppm = 1; ppm <= 400; ppm++) {
+            rig.sense(PPM, ppm);
+        }
+        for (int round = 0; round < 40; round++) {
+            rig.logAll();
+        }
+
+        assertThat(rig.all(Sample.class).stream()
+                        .collect(Collectors.toMap(Sample::number, Sample::kind, (first, again) -> first, TreeMap::new))
+                        .values())
+                .endsWith(Sample.Kind.READING, Sample.Kind.OVERFLOW, Sample.Kind.OVERFLOW, Sample.Kind.READING);
     }
 
     @Test

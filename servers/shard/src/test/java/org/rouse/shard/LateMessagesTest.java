@@ -10,14 +10,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Value;
 
 /** A home "c" whose requests to the shard "a" come again, or late. */
 class LateMessagesTest {
@@ -60,6 +64,34 @@ class LateMessagesTest {
         campus.pass(30_000);
 
         assertThat(campus.gateway("a").told).as("the sensor is still locked").contains("release a/co2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"safety rule", "limit", "nothing"})
+    void aLockedSensorsNewReadingIsACriticalAlarmIfSomethingVitalReadsIt(String reader) {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder();
+        if (reader.equals("limit")) {
+            ValueData hundred = Protos.data(Value.of(100));
+            plan.addLimitsBuilder()
+                    .setName("air:a/co2")
+                    .setDevice("a/co2")
+                    .setPoint("v")
+                    .setAbove(hundred)
+                    .setDeadband(hundred);
+        } else if (reader.equals("safety rule")) {
+            plan.addSafetyRulesBuilder().setName("purge").addDevices("a/co2");
+        }
+        campus.installWith(plan);
+        prepareAReaderAndGoQuiet();
+        campus.pass(4_000);
+        assertThat(campus.alarms("a")).isEmpty();
+        campus.gateway("a").sample("a/co2", 50);
+        campus.pass(10);
+
+        assertThat(campus.status("a").getAlarmsList())
+                .hasSize(reader.equals("nothing") ? 0 : 1)
+                .allMatch(alarm -> alarm.getSeverity().equals("critical")
+                        && alarm.getText().startsWith("v now reads 50"));
     }
 
     @Test

@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 
 /** How soon an alarm needs a person, the worst first. {@code toString} gives the word that people see. */
 public enum Severity {
-    CRITICAL("blocked disk-full error expired halted interlock missed paused radio unguarded unheard unserved"),
+    CRITICAL(
+            "blocked disk-full error expired halted interlock locked-reading missed paused radio unguarded unheard unserved"),
     HIGH("apart dropped exempted in-doubt limit overdue raised safety stale-vote too-slow unworkable"),
     MEDIUM(
             "backup crowded discarded fault handover hold-ended kept mismatch orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),

@@ -394,8 +394,22 @@ public final class Memory {
             unreadable.remove(sampled.point());
             long atMs = points.get(sampled.point()).role() == DevicePoint.Role.EVENT ? sampled.atMs() : 0;
             StoredTuple tuple = new StoredTuple(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
+            makeRoomToHold(sampled.point());
             held.add(new Change.Kept(sampled.point(), tuple, true));
             publishUnblocked(effects);
+        }
+    }
+
+    /**
+     * A sensor must go on reporting however long it is locked. Its held readings enter the bag one after another when the lock ends, so with
+     * no room for more the newest gives way. That has been numbered, and is reported all the same.
+     */
+    private void makeRoomToHold(int point) {
+        if (points.get(point).role() == DevicePoint.Role.SENSOR && heldAt(point) >= RamBudget.TUPLES_A_POINT - 1) {
+            held.remove(held.stream()
+                    .filter(kept -> kept.point() == point)
+                    .reduce((older, newer) -> newer)
+                    .orElseThrow());
         }
     }
 

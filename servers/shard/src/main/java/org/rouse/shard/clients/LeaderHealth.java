@@ -181,6 +181,7 @@ public final class LeaderHealth {
         });
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(context, deviceAlarms))
+                .addAllAlarms(LockedReadings.list(context, sweeps.inDoubtFor(LockedReadings.QUIET_US)))
                 .addAllAlarms(radioAlarms.list())
                 .addAllAlarms(ofMachines.apply(context.plan().source()))
                 .getAlarmsList();

@@ -50,6 +50,7 @@ final class LoggedAlarms {
             Map.entry("outdated", SOON_US),
             Map.entry("halted", SOON_US),
             Map.entry("in-doubt", SOON_US),
+            Map.entry(LockedReadings.KIND, SOON_US),
             Map.entry("throttled", SOON_US),
             Map.entry("too-slow", SOON_US),
             Map.entry("expiring", SOON_US),

@@ -107,11 +107,23 @@ public final class BranchExpiry {
     public Map<String, InDoubt> inDoubt() {
         Map<String, InDoubt> held = new LinkedHashMap<>();
         for (Branch branch : branches) {
-            if (branch.prepared && branch.end != null && context.steadyUs() - branch.heardUs >= LONG_IN_DOUBT_US) {
+            if (isInDoubt(branch, LONG_IN_DOUBT_US)) {
                 branch.claims.keySet().forEach(bag -> held.putIfAbsent(bag, new InDoubt(branch.txn, branch.heardUs)));
             }
         }
         return held;
+    }
+
+    /** The promised transactions whose homes have been quiet for this long. */
+    public Set<TxnId> inDoubtFor(long quietUs) {
+        return branches.stream()
+                .filter(branch -> isInDoubt(branch, quietUs))
+                .map(branch -> branch.txn)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isInDoubt(Branch branch, long quietUs) {
+        return branch.prepared && branch.end != null && context.steadyUs() - branch.heardUs >= quietUs;
     }
 
     /** The transactions that hold any of these bags. */

@@ -65,7 +65,7 @@ class BlindTimeTest {
         assertCommitsAt(stage.play(150), 110);
     }
 
-    /** Its first sample in the outage takes a lock that holds the next 64 back. With 200 the backlog would be full too. */
+    /** Its first sample in the outage takes a lock that holds the others back. All 80 are reported even so, and 200 overflow the backlog. */
     @ParameterizedTest
     @ValueSource(ints = {80, 200})
     void readingsThatFoundNoRoomInAnOutageStartItAgainAndRaiseAnAlarm(int outageS) {
@@ -82,7 +82,7 @@ class BlindTimeTest {
         assertThat(stage.play(backS + outageS + 50).commits("r"))
                 .singleElement()
                 .matches(commit -> commit.decidedUs() >= (backS - 4 + outageS + 30) * 1_000_000L);
-        assertThat(alarms.join()).containsExactly("overflow a/probe");
+        assertThat(alarms.join()).isEqualTo(outageS == 200 ? List.of("overflow a/probe") : List.of());
     }
 
     private Stage timed(String dwell, String lines) {
