@@ -15,6 +15,7 @@ import org.rouse.messages.Protos;
 /** Decides from a request's headers alone whether it may go on, so a stranger's body is never kept. */
 final class RequestGate {
     private static final String BEARER = "Bearer ";
+    private static final String ORDER_KEY = "Rouse-Order";
     private static final long SECOND_NS = 1_000_000_000;
 
     private final Coordinator coordinator;
@@ -46,12 +47,16 @@ final class RequestGate {
         TokenGrant token = call.token();
         BooleanSupplier awaited = call.awaited();
         // A body may arrive long after the headers that were admitted.
+        Coordinator cluster = coordinator
+                .actingFor(secret(call.request()))
+                .forAsLongAs(token.expires() == null ? awaited : () -> !hasExpired(token) && awaited.getAsBoolean())
+                .because(call::why);
+        String key = call.request().getHeader(ORDER_KEY);
         return scoped(
-                coordinator
-                        .actingFor(secret(call.request()))
-                        .forAsLongAs(
-                                token.expires() == null ? awaited : () -> !hasExpired(token) && awaited.getAsBoolean())
-                        .because(call::why),
+                key == null || key.isEmpty()
+                        ? cluster
+                        : cluster.once(
+                                String.join("\n", token.name(), call.request().path(), key)),
                 call);
     }
 

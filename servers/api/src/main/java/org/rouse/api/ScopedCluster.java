@@ -100,6 +100,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
+    public Coordinator once(String key) {
+        return new ScopedCluster(whole.once(key), grant, call);
+    }
+
+    @Override
     public Coordinator because(Supplier<String> why) {
         return new ScopedCluster(whole.because(why), grant, call);
     }

@@ -233,6 +233,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public Coordinator once(String key) {
+        return this;
+    }
+
+    @Override
     public Coordinator because(Supplier<String> why) {
         reason = why;
         return this;

@@ -40,6 +40,9 @@ public interface Coordinator {
     /** The same cluster, which records a reason with each write. The reason is asked for at the write, on any thread. */
     Coordinator because(Supplier<String> why);
 
+    /** The same cluster, which obeys an order once, however often and wherever it is given under this key. */
+    Coordinator once(String key);
+
     /** Where the other coordinators served the API when this node last heard them, however long ago. */
     List<String> peerUrls();
 

@@ -59,13 +59,16 @@ public final class CoordinatorNode implements Coordinator {
     private final Warrant warrant;
     private final BooleanSupplier awaited;
     private final Supplier<String> reason;
+    private final OrderKey orderKey;
 
     private CoordinatorNode(
             HostedGroups hostedGroups,
             Executor background,
             Warrant warrant,
             BooleanSupplier awaited,
-            Supplier<String> reason) {
+            Supplier<String> reason,
+            OrderKey orderKey) {
+        this.orderKey = orderKey;
         this.reason = reason;
         this.awaited = awaited;
         this.warrant = warrant;
@@ -80,7 +83,12 @@ public final class CoordinatorNode implements Coordinator {
                 Directories.founding(settings.founders(), settings.replicas(), first), settings, resources, listener);
         hostedGroups.start();
         CoordinatorNode node = new CoordinatorNode(
-                hostedGroups, resources.background(), Warrant.getDefaultInstance(), () -> true, () -> "");
+                hostedGroups,
+                resources.background(),
+                Warrant.getDefaultInstance(),
+                () -> true,
+                () -> "",
+                OrderKey.NONE);
         hostedGroups.loop().execute(() -> node.recordRenewals(resources.transport()));
         hostedGroups.loop().execute(() -> hostedGroups
                 .places()
@@ -107,17 +115,22 @@ public final class CoordinatorNode implements Coordinator {
         if (known == null) {
             throw new RevokedException();
         }
-        return new CoordinatorNode(hostedGroups, background, known, awaited, reason);
+        return new CoordinatorNode(hostedGroups, background, known, awaited, reason, orderKey);
     }
 
     @Override
     public CoordinatorNode forAsLongAs(BooleanSupplier stillAwaited) {
-        return new CoordinatorNode(hostedGroups, background, warrant, stillAwaited, reason);
+        return new CoordinatorNode(hostedGroups, background, warrant, stillAwaited, reason, orderKey);
     }
 
     @Override
     public CoordinatorNode because(Supplier<String> why) {
-        return new CoordinatorNode(hostedGroups, background, warrant, awaited, why);
+        return new CoordinatorNode(hostedGroups, background, warrant, awaited, why, orderKey);
+    }
+
+    @Override
+    public CoordinatorNode once(String key) {
+        return new CoordinatorNode(hostedGroups, background, warrant, awaited, reason, new OrderKey(key));
     }
 
     @Override
@@ -199,7 +212,11 @@ public final class CoordinatorNode implements Coordinator {
             long deadlineUs = Integer.toUnsignedLong(request.getSubmit().getDeadlineMs()) * 1000;
             group.call(
                     Question.newBuilder()
-                            .setShard(Reasons.given(request.toBuilder().setWarrant(warrant), reason.get()))
+                            .setShard(Reasons.given(
+                                    request.toBuilder()
+                                            .setOrderId(orderKey.idOf(request))
+                                            .setWarrant(warrant),
+                                    reason.get()))
                             .build(),
                     deadlineUs + REQUEST_LIMIT_US,
                     result -> reply.accept(shardReply(result)));
@@ -503,6 +520,7 @@ public final class CoordinatorNode implements Coordinator {
     private void ask(CatalogRequest.Builder request, CompletableFuture<?> toFail, Consumer<CatalogReply> success) {
         // Judged now, not on the loop: until then this node cannot know that the caller's token has been revoked.
         boolean starting = hostedGroups.directory().getVersion() == 0;
+        long id = orderKey.idOf(request.build());
         hostedGroups.loop().execute(() -> {
             Group catalog = hostedGroups.group(Directories.CATALOG);
             if (!awaited.getAsBoolean()) {
@@ -518,7 +536,7 @@ public final class CoordinatorNode implements Coordinator {
                 return;
             }
             Question question = Question.newBuilder()
-                    .setCatalog(request.setId(hostedGroups.randomId())
+                    .setCatalog(request.setId(id != 0 ? id : hostedGroups.randomId())
                             .setWarrant(warrant)
                             .setWhy(reason.get()))
                     .build();

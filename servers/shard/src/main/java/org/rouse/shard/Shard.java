@@ -190,7 +190,10 @@ public final class Shard implements Replica.Machine {
                     .recent()
                     .watch(request.getWatch(), request.getMostBytes(), reply));
         } else if (RecoveryOrder.isOne(request.getMend())) {
-            runner.ask(back, leader -> recovery(leader, request, new RecoveryOrder(request.getMend(), back)));
+            runner.ask(
+                    back,
+                    leader -> recovery(
+                            leader, request, new RecoveryOrder(request.getMend(), request.getOrderId(), back)));
         } else {
             runner.ask(back, leader -> leader.request(request, back));
         }

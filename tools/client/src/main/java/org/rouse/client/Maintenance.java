@@ -58,8 +58,9 @@ public final class Maintenance {
 
     /** The same, and tells what the backup does not hold. */
     public List<Paused> restore(Path file, Consumer<List<String>> lacks) {
+        Order order = new Order();
         return failover.run(WORK, server -> {
-            HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);
+            HttpURLConnection http = order.named(server.open("PUT", "/v1/backup", TRY));
             http.setRequestProperty(
                     "Date", DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC)));
             Upload.gzip(http, file);

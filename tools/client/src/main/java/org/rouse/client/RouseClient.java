@@ -458,8 +458,9 @@ public final class RouseClient {
     /** For a change that is refused the second time. The JDK would quietly send it again, were it not streamed. */
     private <T> T change(String method, String path, Object body, Class<T> type) {
         byte[] json = Json.write(body);
+        Order order = new Order();
         return failover.runChange(server -> {
-            HttpURLConnection http = server.open(method, path, CATALOG_TRY);
+            HttpURLConnection http = order.named(server.open(method, path, CATALOG_TRY));
             http.setFixedLengthStreamingMode(json.length);
             return exchange(http, json, type);
         });
@@ -472,7 +473,8 @@ public final class RouseClient {
 
     <T> T call(String method, String path, @Nullable Object body, Duration eachTry, Duration work, Class<T> type) {
         byte[] json = body == null ? null : Json.write(body);
-        return failover.run(work, server -> exchange(server.open(method, path, eachTry), json, type));
+        Order order = new Order();
+        return failover.run(work, server -> exchange(order.named(server.open(method, path, eachTry)), json, type));
     }
 
     private static <T> T exchange(HttpURLConnection http, byte @Nullable [] json, Class<T> type) throws IOException {

@@ -133,9 +133,11 @@ final class SiteEditor {
         long heapBytes = host.heapBytes();
         List<StoredPlan> logged = state.plans();
         List<CellEntry> book = state.book();
+        boolean repeated = state.hasServed(edit.request);
         background.execute(() -> {
             Runnable next = compile(
                     edit,
+                    repeated,
                     plans,
                     directory,
                     () -> onlyUnits
@@ -153,9 +155,13 @@ final class SiteEditor {
     }
 
     // This runs in the background, and gives back what is to be done on the loop.
-    private Runnable compile(Edit edit, List<StoredPlan> plans, Directory directory, Supplier<Draft> work) {
+    private Runnable compile(
+            Edit edit, boolean repeated, List<StoredPlan> plans, Directory directory, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
+            if (repeated) {
+                return () -> answerAgain(edit, draft);
+            }
             List<String> objections = Places.objections(directory, draft.residences);
             if (!objections.isEmpty()) {
                 return () -> refuse(edit, CatalogLeader.mistakes(objections));
@@ -293,9 +299,8 @@ final class SiteEditor {
         long version = draft.version;
         CompiledSite compiled = draft.compiled;
         SiteSummary.Builder summary = draft.summary.setBuildings(draft.buildings.size());
-        boolean repeated = state.hasServed(edit.request);
-        if (repeated || (compiled.changedPlans().isEmpty() && hasFilesInForce(edit))) {
-            install(edit, summary.setVersion(version - 1).setChanged(repeated));
+        if (compiled.changedPlans().isEmpty() && hasFilesInForce(edit)) {
+            install(edit, summary.setVersion(version - 1));
             return;
         }
         if (hasAnotherBase(edit, version)) {
@@ -347,6 +352,26 @@ final class SiteEditor {
                         refuse(edit, result);
                     }
                 });
+    }
+
+    /** For an edit that has been made, perhaps some versions ago. */
+    private void answerAgain(Edit edit, Draft draft) {
+        long inForce = state.directory().getSiteVersion();
+        long made = state.sites().stream()
+                .filter(kept -> kept.getWho().equals(edit.site.getWho())
+                        && kept.getSource().equals(edit.site.getSource()))
+                .mapToLong(StoredSite::getVersion)
+                .max()
+                .orElse(inForce);
+        if (made < inForce) {
+            draft.summary.addWarnings("version " + inForce + " has been applied since, and is in force");
+        }
+        install(
+                edit,
+                draft.summary
+                        .setBuildings(draft.buildings.size())
+                        .setVersion(made)
+                        .setChanged(true));
     }
 
     private void install(Edit edit, SiteSummary.Builder summary) {

@@ -189,16 +189,32 @@ public final class Backups {
                 .thenCompose(revoked -> makeShards(buildings, former, who))
                 .thenCompose(made -> made ? CompletableFuture.completedFuture(null) : coordinator.check(files, units))
                 .thenCompose(checked -> new RecoveryOrders(coordinator).pause(withShards(buildings, former), pause))
-                .thenCompose(paused -> applyWithLoadsOwed(apply, paused)
-                        .thenCompose(applied -> loadPages(pieces, paused))
-                        .thenCompose(loaded -> ShardBroadcast.all(
-                                paused.keySet(),
-                                building -> insist(
-                                        building,
-                                        Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
-                                        paused)))
+                .thenCompose(paused -> load(paused, apply, pieces, images, who)
                         .thenCompose(loaded -> resumeFormer(loaded, former, who))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
+    }
+
+    /** Leaves alone the buildings that an earlier try of the same order has loaded. Gives the answers of all. */
+    private CompletableFuture<Map<String, Mended>> load(
+            Map<String, Mended> paused,
+            Supplier<CompletableFuture<InstalledSite>> apply,
+            Supplier<CompletableFuture<BackupPiece>> pieces,
+            Map<String, BuildingImage> images,
+            String who) {
+        Map<String, Mended> left = new LinkedHashMap<>(paused);
+        if (left.values().removeIf(Mended::getRestoredAlready) && left.isEmpty()) {
+            return CompletableFuture.completedFuture(paused);
+        }
+        return applyWithLoadsOwed(apply, left)
+                .thenCompose(applied -> loadPages(pieces, left))
+                .thenCompose(pages -> ShardBroadcast.all(
+                        paused.keySet(),
+                        building -> left.containsKey(building)
+                                ? insist(
+                                        building,
+                                        Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
+                                        left)
+                                : CompletableFuture.completedFuture(requireNonNull(paused.get(building)))));
     }
 
     /** A cluster that has a site of its own may never have had a former building. */
@@ -217,7 +233,10 @@ public final class Backups {
         Map<String, Mended> others = new LinkedHashMap<>(loaded);
         others.keySet().removeAll(Set.copyOf(former));
         return ShardBroadcast.all(
-                        former.stream().filter(loaded::containsKey).toList(),
+                        former.stream()
+                                .filter(building -> loaded.getOrDefault(building, Mended.getDefaultInstance())
+                                        .hasPause())
+                                .toList(),
                         building ->
                                 insist(building, Mend.newBuilder().setBy(who).setResume(true), loaded))
                 .thenApply(resumed -> others);

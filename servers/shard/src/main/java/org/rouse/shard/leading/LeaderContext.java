@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Reasons;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
@@ -40,6 +41,7 @@ public final class LeaderContext {
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
+    private long orderId;
 
     public LeaderContext(
             String building,
@@ -208,9 +210,19 @@ public final class LeaderContext {
 
     /** Adds to the audit trail, in the same entry as the facts of this turn. */
     public void recordAction(String by, String why, String verb, String subject, String detail) {
-        log.record(Fact.newBuilder()
-                .setActed(Reasons.given(
-                        ActionLog.action(loop.wallUs(), by, verb, subject, detail), why, clusterVersion())));
+        Action action =
+                Reasons.given(ActionLog.action(loop.wallUs(), by, verb, subject, detail), why, clusterVersion());
+        log.record(Fact.newBuilder().setActed(ActionLog.ordered(action, orderId, clusterVersion())));
+    }
+
+    /** Each action that the work records bears the order's id. */
+    public void obey(long order, Runnable work) {
+        orderId = order;
+        try {
+            work.run();
+        } finally {
+            orderId = 0;
+        }
     }
 
     private boolean mayStart() {

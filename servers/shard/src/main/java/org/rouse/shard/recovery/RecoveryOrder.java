@@ -23,11 +23,13 @@ import org.rouse.shard.state.ShardState;
  * An order that changes the ground under a leader: a pause, a load, a resume or a rise of its counters. The leader stops, this is logged after all
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
-public record RecoveryOrder(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce, long undoesAfterUs) {
+public record RecoveryOrder(
+        Mend order, long orderId, Consumer<ShardReply> reply, boolean resumesAtOnce, long undoesAfterUs) {
+    public static final String RESTORE = "restore";
     private static final String FORCED = "recovery was forced";
 
-    public RecoveryOrder(Mend order, Consumer<ShardReply> reply) {
-        this(order, reply, false, 0);
+    public RecoveryOrder(Mend order, long orderId, Consumer<ShardReply> reply) {
+        this(order, orderId, reply, false, 0);
     }
 
     public static boolean isOne(Mend order) {
@@ -37,19 +39,19 @@ public record RecoveryOrder(Mend order, Consumer<ShardReply> reply, boolean resu
     /** The pause that follows a forced recovery, whose last entry has this time. */
     public static RecoveryOrder afterOverride(long lastKeptUs) {
         Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
-        return new RecoveryOrder(Mend.newBuilder().setPause(pause).build(), unheard -> {}, false, lastKeptUs);
+        return new RecoveryOrder(Mend.newBuilder().setPause(pause).build(), 0, unheard -> {}, false, lastKeptUs);
     }
 
     /** For a shard whose epoch has turned out to be below what a lost cluster has used. */
     static RecoveryOrder passing(int epoch) {
         return new RecoveryOrder(
-                Mend.newBuilder().setPass(epoch).setBy("a gateway").build(), unheard -> {});
+                Mend.newBuilder().setPass(epoch).setBy("a gateway").build(), 0, unheard -> {});
     }
 
     /** For a shard that has had no site, and so has no device to compare. */
     public static RecoveryOrder firstEpoch(Consumer<ShardReply> reply) {
         return new RecoveryOrder(
-                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), reply, true, 0);
+                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), 0, reply, true, 0);
     }
 
     /** The answer, if there is nothing to log. */
@@ -106,7 +108,8 @@ public record RecoveryOrder(Mend order, Consumer<ShardReply> reply, boolean resu
 
         boolean mayHaveLost =
                 order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
-        Action action = Reasons.given(action(building, wallUs), order.getWhy(), clusterVersion);
+        Action action = Reasons.given(
+                ActionLog.ordered(action(building, wallUs), orderId, clusterVersion), order.getWhy(), clusterVersion);
         Mending.Builder mending = Mending.newBuilder()
                 .setLiftsAlarmIds(mayHaveLost)
                 .setLogTerm(logTerm)
@@ -140,7 +143,7 @@ public record RecoveryOrder(Mend order, Consumer<ShardReply> reply, boolean resu
                         "pause",
                         building,
                         order.getPause().getWhy())
-                : ActionLog.action(wallUs, order.getBy(), order.hasLoad() ? "restore" : "resume", building, "");
+                : ActionLog.action(wallUs, order.getBy(), order.hasLoad() ? RESTORE : "resume", building, "");
     }
 
     public static ShardReply done(ShardState state) {

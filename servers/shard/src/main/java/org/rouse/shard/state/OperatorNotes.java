@@ -76,6 +76,10 @@ public final class OperatorNotes {
         return actions.select(recall);
     }
 
+    public List<String> verbsOf(long orderId) {
+        return actions.verbsOf(orderId);
+    }
+
     public List<Action> undoings() {
         return actions.undoings();
     }
