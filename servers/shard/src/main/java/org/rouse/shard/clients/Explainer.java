@@ -185,7 +185,11 @@ public final class Explainer {
         } else if (rule.isLoop()) {
             explanation.addFacts("It has a turn every " + Durations.print(rule.period())
                     + ", which commits only if it changes something.");
-        } else if (held != null && !held.getWhy().isEmpty() && !held.hasSinceSteadyUs()) {
+        } else if (held != null
+                && !held.getWhy().isEmpty()
+                && (held.getWaitingCount() == 0
+                        ? !held.hasSinceSteadyUs()
+                        : held.getSupersededList().containsAll(held.getWaitingList()))) {
             explanation.addFacts("It needs a new match: " + held.getWhy() + ".");
         } else if (mark != null && mark.getFired()) {
             explanation.addFacts("It matches, and has fired for this match.");

@@ -16,28 +16,40 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.QueuedTuples;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 
 /**
- * Keeps in the log which of a rule's matches a hold has kept waiting, and which of those a {@code safety} command has superseded.
+ * Knows since when a rule's matches have waited to commit, and which of them a {@code safety} command has superseded.
  *
  * <pre>
- * free --a hold stops a firing--> waiting --it would undo a newer safety command--> superseded
- *   ^---------- it commits, or its match ends ------/----------- its match ends ---------/
+ * free --a match begins--> waiting --it would undo a newer safety command--> superseded
+ *   ^------ it commits, or its match ends ---/----------- its match ends ---------/
  * </pre>
  *
+ * <p>The next leader needs the beginning only if a safety command may have come since. So it is logged in the entry of a safety command to
+ * one of the rule's devices, with the tuples that are queued then. A rule that commands another building's devices hears of no such
+ * command, and logs it at once.
+ *
  * <p>A superseded match that takes nothing is marked as if it had fired. One that takes tuples leaves them in their bags, and its rule
- * passes them over. If it takes events only those count, so a token beside them serves the next event.
+ * passes them over. If it takes events only those count, so a token beside them serves the next event. A token beside readings makes
+ * no newer match by coming back: the wait lasts as long as those readings do.
  */
 final class HeldMatches {
     /** A larger bag is taken to have its highest id last. */
@@ -48,59 +60,172 @@ final class HeldMatches {
     private final LeaderContext context;
     private final long id;
     private final Rule rule;
-    private QueuedTuples passedOver = NOTHING;
+    private final Predicate<String> mayBeADevice;
+    private final List<String> commanded;
+    private final List<String> commandedAbroad;
 
-    /** Whether a firing has committed since the last was stopped. Until then each new tuple waits too, even between two attempts. */
+    /** The lines of {@code when} that take nothing, if the rule takes something beside them and sends none of its values on. */
+    private final List<Line> besideTokens;
+
+    private QueuedTuples passedOver = NOTHING;
+    private @Nullable Wait wait;
+    private boolean wasHeld;
+    private boolean isOvertaken;
+
+    /** Whether a firing has committed since the wait was last logged. */
     private boolean isDraining;
 
-    HeldMatches(LeaderContext context, long id, Rule rule) {
+    /** Whether tuples that come now are left out of the logged wait, and since when there have been any. They form the next. */
+    private boolean isClosed;
+
+    private @Nullable Long leftOutSinceUs;
+
+    /** The foremost match that has yet to commit. */
+    private record Wait(long sinceUs, List<Effect.Take> events) {}
+
+    HeldMatches(LeaderContext context, long id, Rule rule, Predicate<String> mayBeADevice) {
         this.context = context;
         this.id = id;
         this.rule = rule;
+        this.mayBeADevice = mayBeADevice;
+        commanded = rule.lines().stream()
+                .filter(line -> line instanceof Line.Put && rule.priority() != Priority.SAFETY)
+                .map(line -> ((Line.Put) line).bag())
+                .distinct()
+                .toList();
+        commandedAbroad = commanded.stream()
+                .filter(bag ->
+                        !Names.belongsToNoBuilding(bag) && !Names.building(bag).equals(context.building()))
+                .toList();
+        besideTokens = besideTokens(rule);
+    }
+
+    private static List<Line> besideTokens(Rule rule) {
+        List<Line> gets = rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && seek.is(Line.Verb.GET))
+                .toList();
+        boolean takesOrders = gets.stream().anyMatch(get -> rule.lines().stream()
+                .anyMatch(line -> line instanceof Line.Put put
+                        && !put.bag().equals(get.bag())
+                        && !Collections.disjoint(put.variables(), get.variables())));
+        return gets.isEmpty() || takesOrders
+                ? List.of()
+                : rule.when().stream()
+                        .filter(line -> line instanceof Line.Seek && !gets.contains(line))
+                        .toList();
+    }
+
+    /** The bags in which a safety command could supersede it. */
+    List<String> commanded() {
+        return commanded;
     }
 
     QueuedTuples passedOver() {
         return passedOver;
     }
 
-    /** What its firings tell their branches. */
-    @Nullable
-    HeldUp forFirings() {
-        HeldUp held = context.state().heldUp(id);
-        return held == null
-                ? null
-                : held.toBuilder()
-                        .clearWaiting()
-                        .clearWhy()
-                        .clearSuperseded()
-                        .addAllSuperseded(passedOver.queues())
-                        .build();
+    boolean wasHeld() {
+        return wasHeld;
     }
 
-    /** A hold keeps the foremost firing waiting, and with it every tuple that is queued now. */
-    void waits(long sinceUs) {
-        isDraining = false;
-        HeldUp.Builder held = logged().toBuilder().clearWaiting().addAllWaiting(queues());
-        log(held.hasSinceSteadyUs() ? held : held.setSinceSteadyUs(sinceUs));
+    /** What its firings tell their branches. */
+    HeldUp forFirings() {
+        HeldUp.Builder told =
+                logged().toBuilder().clearWaiting().clearWhy().clearSuperseded().addAllSuperseded(passedOver.queues());
+        return (told.hasSinceSteadyUs() || wait == null ? told : told.setSinceSteadyUs(wait.sinceUs)).build();
+    }
+
+    /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */
+    void awaitsACommit(Match match, long sinceUs) {
+        if (wait == null || !wait.events.equals(match.events())) {
+            wait = new Wait(Math.min(sinceUs, context.steadyUs()), match.events());
+            // The news of the match may have come late.
+            commanded.forEach(this::isOvertakenAt);
+        }
+    }
+
+    void hasNoMatch(Supplier<Bags> bags) {
+        if (wait != null && !(wait.events.isEmpty() && lacksOnlyTokens(bags.get()))) {
+            wait = null;
+            wasHeld = false;
+        }
+    }
+
+    /** Notes whether the bag has a safety command that is newer than the waiting match, so that the rule has to be reviewed. */
+    boolean isOvertakenAt(String bag) {
+        SafetyCommand command = context.plan().devices().containsKey(bag)
+                ? context.state().device(bag).newestSafetyCommand()
+                : null;
+        isOvertaken |= wait != null && command != null && wait.sinceUs < command.getSteadyUs();
+        return isOvertaken;
+    }
+
+    void logIfAtRisk() {
+        if (wait != null && isOvertaken) {
+            logWait();
+            isClosed = true;
+        } else if (wait != null && Lists.any(commandedAbroad, mayBeADevice)) {
+            logIfUnlogged();
+        }
+        isOvertaken = false;
+    }
+
+    void stoppedByAHold() {
+        wasHeld = true;
+        logIfUnlogged();
+    }
+
+    void logIfUnlogged() {
+        if (!logged().hasSinceSteadyUs()) {
+            logWait();
+        }
+    }
+
+    /** Logs that the foremost match waits, and with it every tuple that is queued now. */
+    private void logWait() {
+        if (context.clusterVersion() >= TiedLines.CLUSTER_VERSION) {
+            isDraining = false;
+            isClosed = false;
+            leftOutSinceUs = null;
+            HeldUp.Builder held = logged().toBuilder().clearWaiting().addAllWaiting(queues());
+            log(
+                    held.hasSinceSteadyUs()
+                            ? held
+                            : held.setSinceSteadyUs(wait != null ? wait.sinceUs : context.steadyUs()));
+        }
     }
 
     void superseded(String why) {
         HeldUp held = logged();
+        wait = null;
+        wasHeld = false;
+        isDraining = false;
         Map<HeldUp.Queue, HeldUp.Queue> byLine = new LinkedHashMap<>();
         Stream.concat(held.getSupersededList().stream(), held.getWaitingList().stream())
                 .forEach(queue -> byLine.put(queue.toBuilder().clearNewestId().build(), queue));
-        log(withoutWait(held.toBuilder())
+        log((held.getWaitingCount() == 0 ? withoutWait(held.toBuilder()) : held.toBuilder())
                 .clearSuperseded()
                 .addAllSuperseded(byLine.values())
                 .setWhy(why));
     }
 
-    /** Tuples that were queued behind the firing go on counting as kept waiting. */
-    void committed() {
+    /** The foremost match has had its commit. Tuples that were queued behind it go on waiting. */
+    void served() {
+        wait = null;
+        wasHeld = false;
         isDraining = true;
+        isClosed = true;
         HeldUp held = context.state().heldUp(id);
         if (held != null && held.getWaitingCount() + held.getSupersededCount() == 0) {
             log(HeldUp.newBuilder().setRule(id));
+        }
+    }
+
+    /** The match that stands turns out to need no firing. */
+    void rests() {
+        if (wait != null || context.state().heldUp(id) != null) {
+            wait = null;
+            log(withoutWait(logged().toBuilder()));
         }
     }
 
@@ -129,15 +254,45 @@ final class HeldMatches {
             next.clearWhy();
         }
         Bags seen = passedOver.hiddenIn(bags);
-        boolean waits = held.getWaitingCount() == 0
-                ? isMet
-                : held.getWaitingList().stream()
-                        .anyMatch(queue ->
-                                lasts.test(queue) && tuplesOf(queue, seen).hasNext());
-        if (waits && !isDraining) {
-            next.clearWaiting().addAllWaiting(queues());
+        if (!held.hasSinceSteadyUs()) {
+            log(next);
+        } else if (!isDraining
+                && !Lists.any(held.getWaitingList(), QueuedTuples::isOfEvents)
+                && lacksOnlyTokens(bags)) {
+            log(next.clearWaiting().addAllWaiting(queues()));
+        } else if (held.getWaitingCount() == 0) {
+            log(isMet ? next : withoutWait(next));
+        } else {
+            boolean anyIsLeft = Lists.any(
+                    held.getWaitingList(),
+                    queue -> lasts.test(queue) && tuplesOf(queue, seen).hasNext());
+            log(withNewTuples(next, anyIsLeft));
         }
-        log(waits ? next : withoutWait(next));
+    }
+
+    private HeldUp.Builder withNewTuples(HeldUp.Builder held, boolean anyIsLeft) {
+        List<HeldUp.Queue> queues = queues();
+        if (anyIsLeft && isClosed) {
+            if (leftOutSinceUs == null && !held.getWaitingList().containsAll(queues)) {
+                leftOutSinceUs = context.steadyUs();
+            }
+            return held;
+        }
+        if (anyIsLeft) {
+            return held.clearWaiting().addAllWaiting(queues);
+        }
+        Long sinceUs = leftOutSinceUs;
+        leftOutSinceUs = null;
+        boolean areAlike = Lists.any(queues, QueuedTuples::isOfEvents)
+                == Lists.any(held.getWaitingList(), QueuedTuples::isOfEvents);
+        return sinceUs == null || queues.isEmpty() || !areAlike
+                ? withoutWait(held)
+                : withoutWait(held).setSinceSteadyUs(sinceUs).addAllWaiting(queues);
+    }
+
+    /** Whether the rule takes tokens beside other lines, and those are met. */
+    private boolean lacksOnlyTokens(Bags bags) {
+        return !besideTokens.isEmpty() && !(Matcher.solve(besideTokens, Map.of(), bags) instanceof Matcher.Unmet);
     }
 
     /** Without events, a new tuple for any one line makes a new match. */
@@ -191,7 +346,7 @@ final class HeldMatches {
 
     private void log(HeldUp.Builder held) {
         if (!held.build().equals(logged())) {
-            context.log().record(Fact.newBuilder().setHeldUp(held));
+            context.log().recordLazily(Fact.newBuilder().setHeldUp(held));
         }
     }
 

@@ -202,6 +202,7 @@ final class MatchTrigger extends Trigger {
     }
 
     private void rest(Mark commit) {
+        held.rests();
         outgrown = null;
         standDown("a late reading showed that its match had fired already");
         Mark shown = context.state().mark(id);
@@ -214,6 +215,7 @@ final class MatchTrigger extends Trigger {
     private void endMatch(DerivedMatches derived) {
         timer.clear();
         cancel(MATCH_ENDED);
+        held.hasNoMatch(() -> inputs.view(inputs.gone));
         OwedFiring last = owed;
         standDown(MATCH_ENDED);
         Match ended = last == null || last.isOnRecord() ? null : derived.timeline.matchAt(last.matchUs);
@@ -241,6 +243,7 @@ final class MatchTrigger extends Trigger {
     /** Waits out {@code when for}, the readings that may show the match to have fired, and {@code at most every}. */
     private void fireWhenDue(DerivedMatches derived, Match match, Due due, List<String> carriers) {
         long nowUs = context.steadyUs();
+        held.awaitsACommit(match, due.isFirst ? beginningUs(derived, match) : changeUs());
         List<String> bridges = due.isFirst && carriers.isEmpty() ? mayHaveBridged(derived, match.beginUs()) : List.of();
         boolean awaitsBridge = !bridges.isEmpty() && derived.inquiries.awaitsBridge(match.beginUs(), bridges);
         if (dwellUs() > 0 && due.atUs > nowUs) {

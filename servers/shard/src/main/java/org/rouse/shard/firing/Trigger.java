@@ -119,7 +119,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         restoreWait = new RestoreWait(this, context, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
-        held = new HeldMatches(context, id, rule);
+        held = new HeldMatches(context, id, rule, firings.home.meanings()::mayBeADevice);
         inputs = new WatchedBags(this);
         alarmCauses = new AlarmCauses(context, rule, inputs);
         choice = new ProgramChooser(context, rule, () -> inputs.view(List.of()));
@@ -152,6 +152,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     /** Brings the match up to date with the bags, and starts or cancels firings to suit.  */
     final void review() {
         reviewIfPossible();
+        if (!retired) {
+            held.logIfAtRisk();
+        }
         changedUs = null;
     }
 
@@ -265,7 +268,22 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     @Override
     public final void keptWaiting() {
-        held.waits(owed != null ? owed.sinceUs : context.steadyUs());
+        held.stoppedByAHold();
+    }
+
+    @Override
+    public final boolean wasHeld() {
+        return held.wasHeld();
+    }
+
+    /** When the change that is being followed happened in the room. */
+    final long changeUs() {
+        return changedUs != null ? changedUs : context.steadyUs();
+    }
+
+    /** When a match that has just been found began in the room. A timeline without steps dates it by its arrival. */
+    final long beginningUs(DerivedMatches derived, Match match) {
+        return derived.timeline.tracks.isEmpty() ? changeUs() : derived.timeline.beganUs(match);
     }
 
     @Override
@@ -357,9 +375,12 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     /** The foremost firing has ended so. */
     final void account(@Nullable Decision decision) {
+        if (decision != null && decision.getReason() == Reason.SUPERSEDED) {
+            held.logIfUnlogged();
+        }
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            held.committed();
             alarmCauses.committed();
+            held.served();
             dropOwed();
             if (!taken.isEmpty()) {
                 history().spent(eventsTakenBy(decision));

@@ -12,7 +12,9 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
@@ -34,6 +36,8 @@ import org.rouse.tuples.Value;
  * another, so only the transaction's own lines and devices can abort it before its deadline.
  */
 public final class HomeTransaction {
+    private static final long LONGEST_LOOK_UP_US = 200_000;
+
     final TxnId id;
     final TransactionSpec work;
     final RetryPolicy retryPolicy;
@@ -173,19 +177,29 @@ public final class HomeTransaction {
         return wasHeld;
     }
 
-    /** How holds have kept the transaction or its rule waiting, or null if none has. */
-    @Nullable
+    /** When the work began, which each branch compares with the {@code safety} commands that it meets. */
     HeldUp heldUp() {
-        return wasHeld && !work.isRule()
-                ? HeldUp.newBuilder().setSinceSteadyUs(begunUs).build()
-                : work.owner().heldUp();
+        HeldUp match = requireNonNullElse(work.owner().heldUp(), HeldUp.getDefaultInstance());
+        return match.hasSinceSteadyUs()
+                ? match
+                : match.toBuilder().setSinceSteadyUs(begunUs).build();
     }
 
-    /** A request goes into the log, or the next leader would start it afresh as one that has never waited. */
     private void keptWaiting() {
         wasHeld = true;
         work.owner().keptWaiting();
         if (!work.isRule()) {
+            announce();
+        }
+    }
+
+    /** A request that waits to command a device goes into the log, or the next leader would start it afresh as a newer one. */
+    private void keepItsStart() {
+        if (!work.isRule()
+                && work.urgency() != Urgency.SAFETY
+                && Lists.any(
+                        work.program().actions,
+                        line -> line instanceof Line.Put put && home.meanings.mayBeADevice(put.bag()))) {
             announce();
         }
     }
@@ -373,6 +387,7 @@ public final class HomeTransaction {
                     home.participant.devices().keepOffers(script.homeBags());
                 }
                 obstacle = crowded;
+                keepItsStart();
                 courses.noteScript(script);
                 courses.repeat();
                 return;
@@ -420,6 +435,10 @@ public final class HomeTransaction {
     private void await(RoundWait.Awaited awaited) {
         home.turns.leave(this);
         backtracking.reset();
+        // Asking another shard what its names mean is no wait, unless it does not answer.
+        if (rounds > 0 || context.steadyUs() - begunUs >= LONGEST_LOOK_UP_US) {
+            keepItsStart();
+        }
         wait.begin(awaited);
     }
 

@@ -84,6 +84,14 @@ public final class NameResolver {
                 : context.plan().devices().containsKey(bag);
     }
 
+    /** Whether the name may stand for a device, as far as is known yet. */
+    public boolean mayBeADevice(String bag) {
+        Heard known = heard.get(bag);
+        return known != null
+                ? !known.meaning.getStore()
+                : !Names.isBuiltIn(bag) && !context.plan().stores().contains(bag) && !sites().isStoreBag(bag);
+    }
+
     Result lookUp(Program program) {
         long version = context.plan().source().getVersion();
         SiteMap sites = program.acrossSites

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
@@ -172,14 +171,12 @@ final class RoundRequests {
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
                 .setNeedsVotes(transaction.work.program().needsVotes)
+                .setHeldUp(transaction.heldUp())
+                .setNeverHeld(!transaction.work.owner().wasHeld())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (searching) {
             transaction.courses.stills().forEach(request::addStills);
-        }
-        HeldUp heldUp = transaction.heldUp();
-        if (heldUp != null) {
-            request.setHeldUp(heldUp);
         }
         if (transaction.work.urgency() == Urgency.SAFETY) {
             request.setSafetyRule(transaction

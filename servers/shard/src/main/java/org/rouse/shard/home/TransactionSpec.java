@@ -79,7 +79,12 @@ public record TransactionSpec(
         /** A hold or an interlock has stopped one of its rounds. */
         default void keptWaiting() {}
 
-        /** What holds have done to a rule's matches, in this attempt or in earlier ones. */
+        /** Whether that has happened to an attempt for the same match. */
+        default boolean wasHeld() {
+            return false;
+        }
+
+        /** When a rule's match began, and what it passes over. Any other work begins with its transaction. */
         default @Nullable HeldUp heldUp() {
             return null;
         }

@@ -143,7 +143,9 @@ final class Binder {
         List<DeadEnd> own = inStores(met);
         List<Effect> effects = holdGuard.completed(branch, needed(narrowed(branch, solution.effects())));
         Set<Effect> standing = standingCommands.among(branch, effects);
-        Progress stop = standingCommands.objection(branch, standing);
+        // A transaction that is superseded ends at once, whatever else would keep it waiting.
+        Progress stop = NewerSafetyCommands.objection(branch, effects, context, claims);
+        stop = stop != null ? stop : standingCommands.objection(branch, standing);
         stop = stop != null ? stop : objection(branch, effects, standing);
         stop = stop != null ? stop : rechecks.objection(branch, met);
         if (stop != null) {

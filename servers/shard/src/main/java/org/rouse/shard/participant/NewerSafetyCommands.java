@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.HeldUp;
-import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Urgency;
@@ -17,11 +16,13 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
-import org.rouse.shard.state.Ops;
+import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.state.Lists;
+import org.rouse.tuples.Tuple;
 
 /**
- * Keeps a lesser transaction that a hold has kept waiting from undoing a {@code safety} command which has committed since it began. But
- * for the hold it would have come first, and the safety command would have had the last word.
+ * Keeps a lesser transaction from undoing a {@code safety} command which has committed since it began, whatever it has waited for.
+ * Nor may it take the place of one that is still owed after {@code then}.
  */
 final class NewerSafetyCommands {
     private NewerSafetyCommands() {}
@@ -40,40 +41,79 @@ final class NewerSafetyCommands {
 
     /** Why the branch cannot go on with these effects beside those that it has, or null. */
     static @Nullable Progress objection(Branch branch, List<Effect> step, LeaderContext context, BagClaims claims) {
-        if (branch.heldUpSinceUs == Long.MAX_VALUE || branch.urgency == Urgency.SAFETY) {
+        if (branch.urgency == Urgency.SAFETY || branch.request.getFollowUp()) {
             return null;
         }
-        List<Op> ops = new ArrayList<>(branch.ops());
-        step.forEach(effect -> ops.add(Ops.op(effect, 0, branch.urgency)));
-        for (Op op : ops) {
-            if ((op.getVerb() != Verb.PUT && op.getVerb() != Verb.HOLD)
-                    || !context.plan().devices().containsKey(op.getBag())) {
+        List<Effect> effects = new ArrayList<>(step);
+        branch.claims.values().forEach(claim -> effects.addAll(claim.effects));
+        Progress wait = null;
+        for (Effect effect : effects) {
+            Tuple command = commandOf(effect);
+            if (command == null || !context.plan().devices().containsKey(effect.bag())) {
                 continue;
             }
-            SafetyCommand command = context.state().device(op.getBag()).safetyCommand(OutputHolds.point(op));
-            if (command != null
-                    && command.getSteadyUs() >= branch.heldUpSinceUs
-                    && !command.getTuple().equals(op.getEntry().getTuple())) {
-                return branch.failed(
-                        branch.request.getForClient() ? Reason.NOK : Reason.SUPERSEDED,
-                        op.getBag(),
-                        "it was kept waiting, and meanwhile "
-                                + (command.getRule().isEmpty()
-                                        ? "a safety request"
-                                        : "the safety rule " + command.getRule())
-                                + " commanded " + Protos.tuple(command.getTuple()) + " in "
-                                + Protos.text(command.getTxn()));
+            SafetyCommand last = context.state().device(effect.bag()).safetyCommand(Protos.data(command.get(0)));
+            if (last != null
+                    && last.getSteadyUs() > branch.startUs
+                    && !Protos.tuple(last.getTuple()).equals(command)) {
+                return superseded(branch, effect.bag(), last);
             }
-            if (claims.on(op.getBag()).stream()
-                    .takeWhile(claim -> claim.branch != branch)
-                    .anyMatch(claim -> claim.branch.urgency == Urgency.SAFETY && (claim.writes || claim.defers))) {
-                return branch.stop(
-                        Progress.Status.UNREADY,
-                        Reason.DEADLINE,
-                        op.getBag(),
-                        "a safety command to the device is being decided");
+            String why = causeToWait(branch, effect, command, context, claims);
+            if (wait == null && why != null) {
+                wait = branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, effect.bag(), why);
+            }
+        }
+        return wait;
+    }
+
+    private static Progress superseded(Branch branch, String device, SafetyCommand by) {
+        return branch.failed(
+                branch.request.getForClient() ? Reason.NOK : Reason.SUPERSEDED,
+                device,
+                "it was kept waiting, and meanwhile "
+                        + (by.getRule().isEmpty() ? "a safety request" : "the safety rule " + by.getRule())
+                        + " commanded " + Protos.tuple(by.getTuple()) + " in " + Protos.text(by.getTxn()));
+    }
+
+    private static @Nullable String causeToWait(
+            Branch branch, Effect effect, Tuple command, LeaderContext context, BagClaims claims) {
+        for (BagClaim claim : claims.on(effect.bag())) {
+            if (claim.branch == branch) {
+                break;
+            }
+            if (claim.branch.urgency == Urgency.SAFETY
+                    && Lists.any(claim.effects, other -> mayDiffer(claim.branch, commandOf(other), command))) {
+                return "a safety command to the output is being decided";
+            }
+        }
+        for (StagedPart part : context.state().staged().on(effect.bag())) {
+            if (part.getUrgency() == Urgency.SAFETY
+                    && effect.eventual() instanceof Effect.Put
+                    && Lists.any(
+                            part.getOpsList(),
+                            op -> op.getVerb() == Verb.PUT
+                                    && Protos.tuple(op.getEntry().getTuple())
+                                            .get(0)
+                                            .equals(command.get(0)))) {
+                return "the safety commit " + Protos.text(part.getStage().getTxn())
+                        + " has a command here that waits for its then";
             }
         }
         return null;
+    }
+
+    /** A command that carries a sensor's value may yet be given a newer one. */
+    private static boolean mayDiffer(Branch safety, @Nullable Tuple its, Tuple command) {
+        return its != null && its.get(0).equals(command.get(0)) && !(its.equals(command) && safety.commands.isEmpty());
+    }
+
+    /** The point and value of a put to an actuator, or of a hold. */
+    private static @Nullable Tuple commandOf(Effect effect) {
+        if (effect.eventual() instanceof Effect.Put put && put.replaces()) {
+            return put.entry().tuple();
+        }
+        return effect.eventual() instanceof Effect.Claim hold && !hold.releases()
+                ? hold.entry().tuple()
+                : null;
     }
 }

@@ -197,7 +197,7 @@ public final class Participant {
             Invariants.check(branch.unbound.isEmpty(), "a branch is asked to go on only once its lines are bound");
             branch.request = request;
             if (request.getHeldUp().hasSinceSteadyUs()) {
-                branch.heldUpSinceUs = NewerSafetyCommands.sinceUs(request, context, peers);
+                branch.startUs = NewerSafetyCommands.sinceUs(request, context, peers);
             }
             stilled.asked(branch);
             branch.following = following;

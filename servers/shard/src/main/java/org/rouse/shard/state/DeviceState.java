@@ -409,6 +409,11 @@ public final class DeviceState {
                 .orElse(null);
     }
 
+    /** The newest {@code safety} command that stands on any of its outputs. */
+    public @Nullable SafetyCommand newestSafetyCommand() {
+        return safetyCommands.isEmpty() ? null : safetyCommands.get(safetyCommands.size() - 1);
+    }
+
     /** Whether the device has the hold at this time, or will have once its part is applied. */
     public boolean keeps(Holding hold, long steadyUs) {
         return steadyUs < ActuatorHolds.endsUs(hold, steadyUs)

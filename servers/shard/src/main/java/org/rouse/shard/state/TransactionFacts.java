@@ -121,8 +121,9 @@ final class TransactionFacts {
     static void resolve(ShardState state, Resolved resolved) {
         Prepared prepared = requireNonNull(state.prepared.remove(resolved.getTxn()));
         if (resolved.getCommit()) {
-            dateChanges(
-                    state, resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs());
+            long decidedUs =
+                    resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs();
+            dateChanges(state, decidedUs);
             StageTimings.around(
                     state,
                     resolved.getTimingsList(),
@@ -141,7 +142,7 @@ final class TransactionFacts {
                     prepared.getUrgency(),
                     prepared.getTxn(),
                     prepared.getSafetyRule(),
-                    resolved.getSteadyUs());
+                    state.factVersion >= 5 ? decidedUs : resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
             if (prepared.getStaged()) {
                 state.staged.promise(

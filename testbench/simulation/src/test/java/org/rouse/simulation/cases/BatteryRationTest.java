@@ -195,7 +195,7 @@ class BatteryRationTest {
                 + " (\"v\", 1)\n put a/far-* (\"v\", 1)\nend");
         stage.sample(2_500, "a/smoke", 1, "");
         for (long atMs = 2_000; atMs < 120_000; atMs += 80) {
-            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put " + fan + " (\"v\", 0)");
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put " + fan + " (\"v\", 1)");
         }
         Played played = stage.play(135);
 

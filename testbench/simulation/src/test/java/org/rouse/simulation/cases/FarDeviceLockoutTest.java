@@ -92,7 +92,7 @@ class FarDeviceLockoutTest {
                     atMs, "h" + atMs, 40, "put CALM/fan (\"v\", 0)\nput CALM/far (\"v\", 0)".replace("CALM", calm));
         }
         for (long atMs = 40_500; atMs < rivalStopsMs(outages); atMs += 80) {
-            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put " + busy + "/damper (\"v\", 0)");
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put " + busy + "/damper (\"v\", 1)");
         }
         for (int outage = 0; outage < outages; outage++) {
             stage.fault("at: " + (50 + 20 * outage) + "s, do: kill, target: " + victim + ", for: 10s");

@@ -49,7 +49,7 @@ class PacingLimitsTest {
                 "rule airing\nwhen\n rd a/smoke (\"v\", 1)\ndo\n put a/fan (\"v\", 1)\n put a/far-* (\"v\", 1)\nend");
         stage.sample(2_500, "a/smoke", 1, "");
         for (long atMs = 2_000; atMs < easesMs + 15_000; atMs += atMs < easesMs ? 80 : 1_900) {
-            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 0)");
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 1)");
         }
         assertThat(stage.play(easesMs / 1_000 + 16).commits("airing"))
                 .as("the commits once its rival has eased")

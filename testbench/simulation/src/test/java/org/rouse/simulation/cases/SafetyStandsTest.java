@@ -125,7 +125,7 @@ class SafetyStandsTest {
     }
 
     @Test
-    void aNewTokenIsServedAndTheSupersededOneStillWaitsForTheNextMatch() {
+    void anotherTokenBesideTheSameReadingWaitsForTheNextMatchToo() {
         Played played = kitchen("rd a/hob ('v', > 0); get a/notes ('token')", COOK, SHUT)
                 .sample(5_000, "a/hob", 1, "")
                 .request(50_000, "new", NORMAL, lines("put a/notes ('token')"))
@@ -135,7 +135,7 @@ class SafetyStandsTest {
 
         assertThat(played.commits("cook"))
                 .satisfiesExactly(
-                        first -> assertThat(first.decidedUs()).isBetween(50_000_000L, 60_000_000L),
+                        first -> assertThat(first.decidedUs()).isGreaterThan(205_000_000L),
                         second -> assertThat(second.decidedUs()).isGreaterThan(205_000_000L));
     }
 

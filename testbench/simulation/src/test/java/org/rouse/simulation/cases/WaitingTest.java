@@ -188,7 +188,7 @@ class WaitingTest {
                         then
                           put a/fan ("v", 3)
                         end""")
-                .request(2_000, "mine", 1_500, "put a/fan (\"v\", 4)")
+                .request(2_000, "mine", 1_500, "rd a/fan (\"v\", _)")
                 .play(6);
 
         assertThat(played.result("mine").committed()).isTrue();
@@ -215,7 +215,7 @@ class WaitingTest {
                           rd a/alarm ("v", 1)
                           get b/tokens ("t")
                         do
-                          put a/fan ("v", 2)
+                          put a/fan ("v", 1)
                         end""")
                 .at(1_000, campus -> campus.jumpWallClock(requireNonNull(campus.leaderOf("a")), 86_400_000_000L))
                 .sample(2_000, "a/alarm", 1, "")

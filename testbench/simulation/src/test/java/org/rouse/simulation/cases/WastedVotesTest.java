@@ -95,7 +95,7 @@ class WastedVotesTest {
                 end
                 """);
         for (long atMs = 2_000; atMs < 60_000; atMs += 80) {
-            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put b/fan (\"v\", 0)");
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put b/fan (\"v\", 1)");
         }
         Played played = stage.play(70);
 

@@ -1,0 +1,140 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.rules.Priority.NORMAL;
+import static org.rouse.rules.Priority.SAFETY;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that would open the gas begins before 20 s, when a safety put shuts that. No hold is in its way. */
+class OlderThanSafetyTest {
+    @TempDir
+    Path folder;
+
+    enum Wait {
+        DEAD_FAN,
+        TOKEN,
+        TIMER,
+        LATE_REPORT
+    }
+
+    static List<Arguments> waits() {
+        List<Arguments> all = new ArrayList<>();
+        for (Wait wait : Wait.values()) {
+            for (String gas : List.of("a/gas", "b/gas")) {
+                all.add(Arguments.of(wait, gas, "put", false));
+                all.add(Arguments.of(wait, gas, "put", true));
+                all.add(Arguments.of(wait, gas, "hold", false));
+                all.add(Arguments.of(wait, gas, "then; put", true));
+            }
+        }
+        return all;
+    }
+
+    @ParameterizedTest
+    @MethodSource("waits")
+    void aRuleIsSupersededWhateverItWaitedForAndServesItsNextMatch(
+            Wait wait, String gas, String verb, boolean failover) {
+        Stage stage = kitchen(gas)
+                .rules(lines("rule cook; when" + (wait == Wait.TIMER ? " for 25s" : "") + "; rd a/hob ('v', 1); do; "
+                        + (wait == Wait.TOKEN ? "get a/notes ('token'); " : "")
+                        + "put a/fan ('v', 80); " + verb + " " + gas + " ('v', 1); end"))
+                .sample(5_000, "a/hob", 1, "")
+                .request(32_000, "token", NORMAL, lines("put a/notes ('token')"))
+                .sample(70_000, "a/hob", 0, "")
+                .sample(75_000, "a/hob", 1, "");
+        if (wait == Wait.DEAD_FAN || wait == Wait.LATE_REPORT) {
+            stage.fault("at: 3s, do: jam, target: device a/" + (wait == Wait.DEAD_FAN ? "fan" : "hob") + ", for: 27s");
+        }
+        if (failover) {
+            stage.fault("at: 21s, do: kill, target: leader a, for: 5s");
+        }
+        Played played = stage.play(110);
+
+        assertThat(played.result("shut").committed()).isTrue();
+        assertThat(played.commits("cook")).singleElement().matches(commit -> commit.decidedUs() > 75_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void aRequestThatWaitedForATokenAborts(String gas) {
+        Played played = kitchen(gas)
+                .request(10_000, "cook", 25_000, lines("get a/notes ('token'); put " + gas + " ('v', 1)"))
+                .request(30_000, "token", NORMAL, lines("put a/notes ('token')"))
+                .play(50);
+
+        assertThat(played.result("cook").reason()).isEqualTo("nok");
+    }
+
+    @Test
+    void aNewLeaderDoesNotStartAWaitingRequestAfresh() {
+        Played played = kitchen("a/gas")
+                .request(10_000, "cook", 25_000, lines("get a/notes ('token'); put a/gas ('v', 1)"))
+                .fault("at: 22s, do: kill, target: leader a, for: 5s")
+                .request(30_000, "token", NORMAL, lines("put a/notes ('token')"))
+                .play(50);
+
+        assertThat(played.moves("a/gas")).containsOnly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 35_000})
+    void aTokenThatIsBorrowedAndPutBackMakesNoNewerMatch(int borrowedMs) {
+        Played played = kitchen("a/gas")
+                .rules(lines("rule cook; when; rd a/hob ('v', 1); get a/notes ('token', _);"
+                        + " do; put a/fan ('v', 80); put a/gas ('v', 1); end"))
+                .request(1_000, "first", NORMAL, lines("put a/notes ('token', 1)"))
+                .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
+                .sample(5_000, "a/hob", 1, "")
+                .request(borrowedMs, "borrow", NORMAL, lines("get a/notes ('token', _)"))
+                .fault("at: 38s, do: kill, target: leader a, for: 5s")
+                .request(45_000, "return", NORMAL, lines("put a/notes ('token', 2)"))
+                .sample(70_000, "a/hob", 0, "")
+                .sample(75_000, "a/hob", 1, "")
+                .play(90);
+
+        assertThat(played.commits("cook")).singleElement().matches(commit -> commit.decidedUs() > 75_000_000);
+    }
+
+    @Test
+    void ofQueuedEventsOnlyThoseFromAfterTheSafetyCommandMayChangeItsOutput() {
+        Played played = kitchen("a/gas")
+                .eventLasting("a/button", 120)
+                .rules(lines(
+                        "rule cook; when; get a/button ('v', ?x); do; put a/fan ('v', 80); put a/gas ('v', ?x); end"))
+                .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
+                .sample(5_000, "a/button", 0, "")
+                .sample(10_000, "a/button", 1, "")
+                .sample(25_000, "a/button", 2, "")
+                .play(90);
+
+        assertThat(played.moves("a/gas")).doesNotContain(1L).endsWith(2L);
+    }
+
+    @Test
+    void aMatchThatTheSafetyCommitItselfMakesIsServed() {
+        Played played = kitchen("a/gas")
+                .rules(lines("rule vent; when; rd a/notes ('leak'); do; put a/fan ('v', 30); end"))
+                .request(5_000, "stop", SAFETY, lines("put a/fan ('v', 5); put a/notes ('leak')"))
+                .play(30);
+
+        assertThat(played.moves("a/fan")).containsExactly(5L, 30L);
+    }
+
+    private Stage kitchen(String gas) {
+        return new Stage(folder)
+                .device("a/hob", "sensor", "0")
+                .actuators("a/fan", "a/gas", "b/gas")
+                .rules("bag a/notes")
+                .request(20_000, "shut", SAFETY, lines("put " + gas + " ('v', 0)"));
+    }
+}
