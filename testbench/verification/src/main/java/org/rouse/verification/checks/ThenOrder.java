@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
-import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -176,7 +175,7 @@ final class ThenOrder {
                 .orElse(null);
     }
 
-    /** A device that refuses or has no charge may hold its part up for good, and an alarm says so. */
+    /** A hold, an interlock or a device that refuses may hold its whole stage up for good, and an alarm says so. */
     private boolean isLate(Commit commit, RecordedOp op, long openUs, long untilUs) {
         List<DeviceHistory> devices = commit.attempt().ops().stream()
                 .map(each -> history.device(each.bag()))
@@ -193,18 +192,7 @@ final class ThenOrder {
                 && !spent.contains(op.bag())
                 && failuresOf(commit, op)
                         .noneMatch(failure -> "nok".equals(failure.reason())
-                                && (op.bag().equals(failure.bag()) || mayBeHeld(commit, op, failure)));
-    }
-
-    /** A hold on one of a stage's outputs keeps the stage's other devices in that building waiting too. */
-    private boolean mayBeHeld(Commit commit, RecordedOp waiting, Attempt failure) {
-        DeviceHistory device = history.device(failure.bag());
-        return device != null
-                && history.device(waiting.bag()) != null
-                && Names.building(waiting.bag()).equals(Names.building(device.name()))
-                && commit.attempt().ops().stream()
-                        .filter(op -> op.stage() == waiting.stage() && op.bag().equals(device.name()))
-                        .anyMatch(op -> device.wasClaimed(op.tuple()));
+                                && (op.bag().equals(failure.bag()) || history.device(failure.bag()) != null));
     }
 
     private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {
