@@ -391,7 +391,10 @@ final class ShardLeader {
             }
             case CONCLUSION -> foreignStarts.hear(message.getConclusion());
             case INQUIRY -> home.inquiry(building, message.getInquiry());
-            case SETTLED -> home.deliveries().settled(message.getSettled());
+            case SETTLED -> {
+                home.deliveries().settled(message.getSettled());
+                followUps.heard(message.getSettled(), message.getWaitingList());
+            }
             case SHIPMENT -> parcels.receive(building, message.getShipment());
             case RECEIPT -> home.parcels().received(building, message.getReceipt());
             case FOLLOW -> bagFeeds.follow(building, message.getFollow());

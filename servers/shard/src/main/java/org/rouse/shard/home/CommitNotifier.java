@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.participant.OwedParts;
 import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
@@ -118,6 +119,23 @@ public final class CommitNotifier {
         return stage;
     }
 
+    /** Whether the open stage has parts in several buildings, so that this home carries it out for all of them. */
+    boolean isShared(TxnId txn, int open) {
+        long buildings = of(txn).stream()
+                        .filter(delivery -> delivery.getLast().getStage() == open)
+                        .count()
+                + (context.state().staged().firstUnfinished(txn) == open ? 1 : 0)
+                + (context.state()
+                                .parcels()
+                                .holds(Stage.newBuilder()
+                                        .setTxn(txn)
+                                        .setNumber(open)
+                                        .build())
+                        ? 1
+                        : 0);
+        return buildings > 1 && context.clusterVersion() >= OwedParts.SHARED_STAGES_VERSION;
+    }
+
     private void startIfTimed(Stage stage) {
         Timing timing = StageTimings.find(context.state(), stage);
         if (timing != null && !timing.hasStartSteadyUs()) {
@@ -203,11 +221,12 @@ public final class CommitNotifier {
 
     /** The stage is worked out first, so that the facts which it rests on are committed when it leaves. */
     private void tell(Delivery delivery, BiConsumer<String, PeerMessage.Builder> send) {
+        int open = openStage(delivery.getTxn());
         PeerMessage.Builder commit = PeerMessage.newBuilder()
                 .setConclusion(Conclusion.newBuilder()
                         .setTxn(delivery.getTxn())
                         .setToken(delivery.getToken())
-                        .setStage(openStage(delivery.getTxn()))
+                        .setStage(open > 0 && isShared(delivery.getTxn(), open) ? open - 1 : open)
                         .addAllSpreads(delivery.getSpreadsList())
                         .setAfterTimed(delivery.getAfterTimed())
                         .setCommit(true));

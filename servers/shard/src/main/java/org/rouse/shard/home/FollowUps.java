@@ -3,6 +3,8 @@ package org.rouse.shard.home;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,25 +18,36 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.state.Ops;
 
 /**
- * Carries out what stands after {@code then}, in this shard's bags, once every earlier stage is over in every shard.
+ * Carries out what stands after {@code then}, once every earlier stage is over in every shard.
  *
- * <p>A follow-up is an ordinary transaction of this shard alone, so it takes fresh numbers and outlives nothing. The log
- * has what is owed, and a follow-up's commit strikes that off in the same fact, so each op is carried out once. A stage's
- * devices are first tried together. After a failure each is tried alone, so that a dead one holds up no other. They stay
- * together while a hold keeps one of them from moving.
+ * <p>A follow-up is an ordinary transaction of all that one stage owes, so whatever stops one of its lines stops them all. The shard that
+ * has all its bags runs it, or else the commit's home. Each shard's log has what it owes, and strikes that off in the fact that commits
+ * the follow-up there, so each op is carried out once.
+ *
+ * <pre>
+ * the whole stage --only devices that do not answer stop it--> the rest --it commits, or anything else stops it--> all that is left
+ * </pre>
  */
 public final class FollowUps {
-    private static final Duration TOGETHER_FOR = Duration.ofSeconds(2);
+    /** How long a stage waits for a device that is known not to answer, at first and later. */
+    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration LATER_PATIENCE = Duration.ofSeconds(10);
+
     private static final long FIRST_PAUSE_US = 50_000;
     private static final int MOST_DOUBLINGS = 9;
 
@@ -44,27 +57,32 @@ public final class FollowUps {
     private final LeaderContext context;
     private final Home home;
     private final Consumer<Decision> onCommit;
-    private final Map<TxnId, Course> courses = new HashMap<>();
+    private final Map<TxnId, Course> courses = new LinkedHashMap<>();
     private final Set<TxnId> toReview = new LinkedHashSet<>();
 
     /** What this leader knows of one commit. */
     private static final class Course {
-        final Map<List<?>, Tries> tries = new HashMap<>();
+        final Map<Integer, Tries> tries = new HashMap<>();
+
+        /** What each other shard has last told of its first unfinished stage. */
+        final Map<String, Told> abroad = new HashMap<>();
+
         /** The stage that its home, if that is another shard, has let go. */
         int opened;
 
         /** When this leader saw that the decision was committed. */
         @Nullable
         Long committedUs;
-
-        Tries of(StagedPart part) {
-            return tries.computeIfAbsent(List.of(part.getStage().getNumber(), part.getBag()), any -> new Tries());
-        }
     }
 
+    private record Told(int stage, List<StagedPart> waiting) {}
+
+    /** The attempts at one stage. */
     private static final class Tries {
-        boolean goesAlone;
-        boolean wasHeld;
+        /** The devices that the next attempt goes without. */
+        final Set<String> leftOut = new HashSet<>();
+
+        Duration deadline = FIRST_PATIENCE;
         int failures;
         long notBeforeUs = Long.MIN_VALUE;
     }
@@ -95,10 +113,20 @@ public final class FollowUps {
         }
     }
 
+    /** Another shard has told how far it is with a commit of this one. */
+    public void heard(Settled settled, List<StagedPart> waiting) {
+        if (settled.getStage() > 0 && context.state().deliveries().containsKey(settled.getTxn())) {
+            course(settled.getTxn()).abroad.put(settled.getBuilding(), new Told(settled.getStage(), waiting));
+            review(settled.getTxn());
+        }
+    }
+
     /** Takes up what earlier leaders left, and tries again after a pause. */
     public void tick() {
         context.ticker().briskIf(!context.state().staged().transactions().isEmpty());
-        for (TxnId txn : List.copyOf(context.state().staged().transactions())) {
+        Set<TxnId> unfinished = new LinkedHashSet<>(context.state().staged().transactions());
+        unfinished.addAll(courses.keySet());
+        for (TxnId txn : unfinished) {
             date(txn);
             review(txn);
         }
@@ -137,39 +165,70 @@ public final class FollowUps {
                 .filter(part -> !part.getSuperseded().isEmpty())
                 .toList()
                 .forEach(this::recordSuperseded);
-        if (context.state().staged().of(txn).isEmpty()) {
+        if (context.state().staged().of(txn).isEmpty()
+                && !context.state().deliveries().containsKey(txn)) {
             courses.remove(txn);
             return;
         }
         Course course = course(txn);
-        int open = txn.getHome().equals(context.building()) ? home.deliveries.openStage(txn) : course.opened;
-        List<StagedPart> stores = new ArrayList<>();
-        List<StagedPart> devices = new ArrayList<>();
-        for (StagedPart part : context.state().staged().of(txn)) {
-            if (part.getOpsCount() == 0
-                    || (part.hasTiming() && !part.getTiming().hasStartSteadyUs())
-                    || part.getStage().getNumber() > open
-                    || course.of(part).notBeforeUs > context.steadyUs()) {
-                continue;
-            }
-            if (course.of(part).goesAlone) {
-                begin(course, List.of(part), Limits.DEADLINE);
-            } else {
-                (context.plan().devices().containsKey(part.getBag()) ? devices : stores).add(part);
-            }
-        }
-        begin(course, stores, TOGETHER_FOR);
-        begin(
-                course,
-                devices,
-                devices.stream().anyMatch(part -> course.of(part).wasHeld) ? Limits.DEADLINE : TOGETHER_FOR);
-    }
-
-    private void begin(Course course, List<StagedPart> parts, Duration deadline) {
-        if (parts.isEmpty()) {
+        boolean isHome = txn.getHome().equals(context.building());
+        int open = isHome
+                ? home.deliveries.openStage(txn)
+                : Math.min(course.opened, context.state().staged().firstUnfinished(txn));
+        Tries tries = course.tries.computeIfAbsent(open, any -> new Tries());
+        if (open == 0 || tries.notBeforeUs > context.steadyUs()) {
             return;
         }
-        parts.forEach(part -> course.of(part).notBeforeUs = Long.MAX_VALUE);
+        List<StagedPart> parts = new ArrayList<>(context.state().staged().waitingIn(txn, open));
+        if (parts.stream()
+                        .anyMatch(part -> part.hasTiming() && !part.getTiming().hasStartSteadyUs())
+                || (isHome && home.deliveries.isShared(txn, open) && !addPartsAbroad(txn, open, parts))) {
+            return;
+        }
+        if (parts.stream().allMatch(part -> tries.leftOut.contains(part.getBag()))) {
+            tries.leftOut.clear();
+        }
+        parts.removeIf(part -> tries.leftOut.contains(part.getBag()));
+        if (!parts.isEmpty()) {
+            begin(course, tries, parts);
+        }
+    }
+
+    /** Returns false if some shard has yet to tell what it owes. */
+    private boolean addPartsAbroad(TxnId txn, int stage, List<StagedPart> parts) {
+        for (Delivery delivery : context.state().deliveries().getOrDefault(txn, List.of())) {
+            if (delivery.getLast().getStage() == stage) {
+                Told told = course(txn).abroad.get(delivery.getBuilding());
+                if (told == null || told.stage != stage) {
+                    return false;
+                }
+                parts.addAll(told.waiting);
+            }
+        }
+        return true;
+    }
+
+    /** Settles what the next attempt has, and when it begins. */
+    private void planNext(Tries tries, List<StagedPart> parts, HomeTransaction failed) {
+        Progress obstacle = failed.obstacle();
+        boolean someAnswer = obstacle.getAbsentCount() > 0 && obstacle.getAbsentCount() < parts.size();
+        if (someAnswer) {
+            tries.leftOut.addAll(obstacle.getAbsentList());
+        } else {
+            tries.leftOut.clear();
+        }
+        boolean isSilence = obstacle.getReason() == Reason.UNREACHABLE && parts.size() > 1;
+        if (someAnswer || (isSilence && obstacle.getAbsentCount() == 0 && tries.failures < 2)) {
+            tries.deadline = FIRST_PATIENCE;
+        } else {
+            tries.deadline = isSilence ? LATER_PATIENCE : Limits.DEADLINE;
+        }
+        int doublings = failed.onlyWaited() || someAnswer ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
+        tries.notBeforeUs = context.steadyUs() + (FIRST_PAUSE_US << doublings);
+    }
+
+    private void begin(Course course, Tries tries, List<StagedPart> parts) {
+        tries.notBeforeUs = Long.MAX_VALUE;
         StagedPart first = parts.get(0);
         TransactionSpec.Owner owner = new TransactionSpec.Owner() {
             @Override
@@ -184,22 +243,23 @@ public final class FollowUps {
 
             @Override
             public boolean stillWants() {
-                return parts.stream().allMatch(part -> context.state().staged().on(part.getBag()).stream()
-                        .anyMatch(now -> now.getStage().equals(part.getStage())
-                                && now.getOpsList().equals(part.getOpsList())));
+                return parts.stream()
+                        .filter(part -> Names.belongsToNoBuilding(part.getBag())
+                                || Names.building(part.getBag()).equals(context.building()))
+                        .allMatch(part -> context.state().staged().on(part.getBag()).stream()
+                                .anyMatch(now -> now.getStage().equals(part.getStage())
+                                        && now.getOpsList().equals(part.getOpsList())));
             }
 
             @Override
             public void ended(HomeTransaction transaction, @Nullable Decision decision) {
                 if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+                    course.tries.remove(first.getStage().getNumber());
+                    course.abroad.clear();
+                    home.parcels.release(first.getStage());
                     onCommit.accept(decision);
-                }
-                for (StagedPart part : parts) {
-                    Tries tries = course.of(part);
-                    int doublings = transaction.onlyWaited() ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
-                    tries.wasHeld = transaction.obstacle().getHeld();
-                    tries.goesAlone |= !tries.wasHeld;
-                    tries.notBeforeUs = context.steadyUs() + (FIRST_PAUSE_US << doublings);
+                } else {
+                    planNext(tries, parts, transaction);
                 }
             }
         };
@@ -215,7 +275,7 @@ public final class FollowUps {
                         new Program(List.of(), lines),
                         Map.of(),
                         first.getUrgency(),
-                        deadline,
+                        tries.deadline,
                         context.loop().wallUs(),
                         cause,
                         owner),

@@ -476,6 +476,7 @@ public final class HomeTransaction {
     }
 
     void abort(Progress why) {
+        obstacle = why;
         finish(facts.failed(why, reachedDevices));
     }
 

@@ -85,14 +85,21 @@ public final class ParcelSender {
         for (Stage stage : parcels().isEmpty() || context.isPaused()
                 ? List.<Stage>of()
                 : parcels().heldStages()) {
-            if (deliveries.openStage(stage.getTxn()) >= stage.getNumber()) {
-                context.log()
-                        .record(Fact.newBuilder()
-                                .setParcelsReleased(
-                                        Parcel.newBuilder().setStage(stage).setNumber(context.uniqueId())));
+            if (deliveries.openStage(stage.getTxn()) > stage.getNumber()) {
+                release(stage);
             }
         }
         sendWhatIsDue();
+    }
+
+    /** A stage's parcels go once the rest of it has. */
+    void release(Stage stage) {
+        if (parcels().holds(stage)) {
+            context.log()
+                    .record(Fact.newBuilder()
+                            .setParcelsReleased(
+                                    Parcel.newBuilder().setStage(stage).setNumber(context.uniqueId())));
+        }
     }
 
     /** A repeat goes to every member, perhaps for days, so it has only one parcel. */

@@ -175,6 +175,10 @@ final class RoundRequests {
                 .setNeverHeld(!transaction.work.owner().wasHeld())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+        if (transaction.work.cause().getDecision().hasFollows()
+                && !transaction.work.cause().hasReceipt()) {
+            request.setFollows(transaction.work.cause().getDecision().getFollows());
+        }
         if (searching) {
             transaction.courses.stills().forEach(request::addStills);
         }

@@ -157,6 +157,7 @@ final class BagClaims {
         }
         prepared.getDeadEndsList().forEach(end -> hold(branch, DeadEnds.read(end)).sealed = true);
         branch.prepared = true;
+        branch.follows = prepared.hasFollows() ? prepared.getFollows() : null;
         return branch;
     }
 

@@ -145,6 +145,7 @@ final class Binder {
         Set<Effect> standing = standingCommands.among(branch, effects);
         // A transaction that is superseded ends at once, whatever else would keep it waiting.
         Progress stop = NewerSafetyCommands.objection(branch, effects, context, claims);
+        stop = stop != null ? stop : OwedParts.objection(branch, effects, context, claims);
         stop = stop != null ? stop : standingCommands.objection(branch, standing);
         stop = stop != null ? stop : objection(branch, effects, standing);
         stop = stop != null ? stop : rechecks.objection(branch, met);

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
@@ -87,6 +88,10 @@ final class Branch {
 
     /** The interlocks that would have stopped it, if its rule were not exempt. */
     List<String> passedInterlocks = List.of();
+
+    /** The stage that it carries out, if it is a follow-up's. */
+    @Nullable
+    Stage follows;
 
     boolean reachedGoal;
 
@@ -215,7 +220,8 @@ final class Branch {
                     && earlier.txn.getHome().equals(txn.getHome())) {
                 continue;
             }
-            if (!earlier.promised
+            if (follows != null
+                    || !earlier.promised
                     || earlier.end != null
                     || !earlier.txn.getHome().equals(txn.getHome())
                     || owesItsMatchTo(earlier)) {
@@ -390,7 +396,7 @@ final class Branch {
     }
 
     Prepared promise(int clusterVersion) {
-        return Prepared.newBuilder()
+        return (follows == null ? Prepared.newBuilder() : Prepared.newBuilder().setFollows(follows))
                 .setSafetyRule(clusterVersion >= TiedLines.CLUSTER_VERSION ? request.getSafetyRule() : "")
                 .setTxn(txn)
                 .setRound(round)

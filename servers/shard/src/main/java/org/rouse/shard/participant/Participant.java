@@ -27,6 +27,7 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
@@ -196,6 +197,7 @@ public final class Participant {
         } else if (request.getRequest() > branch.request.getRequest()) {
             Invariants.check(branch.unbound.isEmpty(), "a branch is asked to go on only once its lines are bound");
             branch.request = request;
+            branch.follows = request.hasFollows() ? request.getFollows() : null;
             if (request.getHeldUp().hasSinceSteadyUs()) {
                 branch.startUs = NewerSafetyCommands.sinceUs(request, context, peers);
             }
@@ -391,6 +393,7 @@ public final class Participant {
 
     private @Nullable Progress objectionAfterVotes(Branch branch) {
         Progress stop = standingCommands.objection(branch, branch.standing);
+        stop = stop != null ? stop : OwedParts.objection(branch, List.of(), context, claims);
         stop = stop != null ? stop : holdGuard.objection(branch, branch.standing);
         return stop != null ? stop : interlockGuard.objection(branch, branch.standing);
     }
@@ -442,9 +445,11 @@ public final class Participant {
         Branch branch = branches.get(txn);
         if (isForeign(txn) && (branch == null || !branch.prepared)) {
             Settled settled = PendingParts.of(context, txn);
+            List<StagedPart> waiting = context.state().staged().waitingIn(txn, settled.getStage());
             context.log()
-                    .afterBarrier(() ->
-                            peers.send(txn.getHome(), PeerMessage.newBuilder().setSettled(settled)));
+                    .afterBarrier(() -> peers.send(
+                            txn.getHome(),
+                            PeerMessage.newBuilder().setSettled(settled).addAllWaiting(waiting)));
         }
     }
 

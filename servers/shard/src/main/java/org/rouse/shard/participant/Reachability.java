@@ -82,6 +82,9 @@ final class Reachability {
             if (absence != null) {
                 probe(device, branch.urgency);
                 wait = wait != null ? wait : unready(branch, device, absence);
+                if (branch.follows != null) {
+                    wait.addAbsent(device.getName());
+                }
             }
         }
         if (wait != null || branch.request.getMeetsNobody()) {

@@ -56,6 +56,10 @@ public final class Parcels {
                 + queues.values().stream().mapToInt(Map::size).sum();
     }
 
+    public boolean holds(Stage stage) {
+        return held.containsKey(stage);
+    }
+
     public List<Stage> heldStages() {
         return List.copyOf(held.keySet());
     }

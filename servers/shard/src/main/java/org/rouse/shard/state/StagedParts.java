@@ -73,6 +73,15 @@ public final class StagedParts {
                         .toList();
     }
 
+    /** The parts of one stage that have yet to be sent. */
+    public List<StagedPart> waitingIn(TxnId txn, int stage) {
+        return stage == 0
+                ? List.of()
+                : of(txn).stream()
+                        .filter(part -> part.getStage().getNumber() == stage && part.getOpsCount() > 0)
+                        .toList();
+    }
+
     /** The commit's first stage that is not over in this shard, or {@link #NO_STAGE}. */
     public int firstUnfinished(TxnId txn) {
         if (bagsByTxn.isEmpty()) {

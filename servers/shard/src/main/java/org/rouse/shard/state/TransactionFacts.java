@@ -131,7 +131,7 @@ final class TransactionFacts {
                     () -> commit(
                             state,
                             prepared.getTxn(),
-                            null,
+                            prepared.hasFollows() ? prepared.getFollows() : null,
                             prepared.getOpsList(),
                             prepared.getUrgency(),
                             resolved.getSteadyUs(),
@@ -140,7 +140,7 @@ final class TransactionFacts {
                     state,
                     prepared.getOpsList(),
                     prepared.getUrgency(),
-                    prepared.getTxn(),
+                    prepared.hasFollows() ? prepared.getFollows().getTxn() : prepared.getTxn(),
                     prepared.getSafetyRule(),
                     state.factVersion >= 5 ? decidedUs : resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
