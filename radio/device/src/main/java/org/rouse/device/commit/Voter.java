@@ -55,6 +55,7 @@ public final class Voter {
     private final Map<Long, Start> starts = new HashMap<>(0);
 
     private final List<Notice> notices = new ArrayList<>(0);
+    private Predicate<Op> namesAnExpiredEvent = op -> false;
 
     /** {@code isBehindAt} says whether a point's bag lags what was sensed. */
     public Voter(Memory memory, ChangeLog changes, Predicate<List<Op>> isFitFor, IntPredicate isBehindAt) {
@@ -63,6 +64,11 @@ public final class Voter {
         this.isFitFor = isFitFor;
         this.isBehindAt = isBehindAt;
         this.partValidator = new PartValidator(memory);
+    }
+
+    /** An event stays in the bag past its time while a lock vouches for it, and must not pass from that lock to another. */
+    public void refuseExpiredEvents(Predicate<Op> namesOne) {
+        namesAnExpiredEvent = namesOne;
     }
 
     /** {@code affordable} says whether the battery account would pay for a new lock. */
@@ -235,7 +241,7 @@ public final class Voter {
         if (ops.stream().anyMatch(op -> isBehindAt.test(op.point()))) {
             return Answer.RETRY;
         }
-        return partValidator.check(number, ops);
+        return ops.stream().anyMatch(namesAnExpiredEvent) ? Answer.NOK : partValidator.check(number, ops);
     }
 
     private void withdraw(Predicate<Lock> isBroken) {

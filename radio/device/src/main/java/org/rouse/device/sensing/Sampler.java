@@ -27,6 +27,7 @@ import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Sample.Kind;
 import org.rouse.wire.ValueCodec;
 
@@ -79,6 +80,7 @@ public final class Sampler {
         this.changes = changes;
         this.voter = voter;
         this.owedReadings = owedReadings;
+        voter.refuseExpiredEvents(this::namesAnExpiredEvent);
     }
 
     /** After a boot or a join. */
@@ -190,7 +192,7 @@ public final class Sampler {
     public void tick() {
         for (int point = 0; point < memory.points().size(); point++) {
             for (StoredTuple event : expiring(point)) {
-                if (event.atMs() + memory.points().get(point).expiresMs() <= nowMs()) {
+                if (isPastItsTime(point, event)) {
                     changes.write(new Change.Expired(point, DeviceTupleIds.sampleNumber(event.id())));
                 }
             }
@@ -303,6 +305,21 @@ public final class Sampler {
         BigDecimal deadband = memory.points().get(reading.point()).deadband();
         Value last = deadband == null ? null : memory.newestAt(reading.point());
         return deadband != null && last != null && last.isWithin(deadband, reading.value());
+    }
+
+    private boolean isPastItsTime(int point, StoredTuple event) {
+        long expiresMs = memory.points().get(point).expiresMs();
+        return expiresMs > 0 && event.atMs() + expiresMs <= nowMs();
+    }
+
+    private boolean namesAnExpiredEvent(Op op) {
+        long sample = op instanceof Op.GetEvent get ? get.sample() : op instanceof Op.RdEvent rd ? rd.sample() : 0;
+        return sample != 0
+                && op.point() < memory.points().size()
+                && roleOf(op.point()) == DevicePoint.Role.EVENT
+                && memory.bag().of(op.point()).stream()
+                        .anyMatch(event ->
+                                DeviceTupleIds.sampleNumber(event.id()) == sample && isPastItsTime(op.point(), event));
     }
 
     private List<StoredTuple> expiring(int point) {

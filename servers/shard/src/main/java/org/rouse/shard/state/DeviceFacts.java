@@ -25,6 +25,7 @@ import org.rouse.shard.proto.PartsDated;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.proto.TookOver;
+import org.rouse.tuples.Age;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Extremes;
@@ -313,6 +314,13 @@ final class DeviceFacts {
 
     static void settleAll(ShardState state, String name) {
         List.copyOf(state.device(name).pending.keySet()).forEach(number -> settle(state, name, number));
+    }
+
+    /** Events expire by the most that they can have aged. A date that is behind tells too little, so their devices refuse them too. */
+    static void ageEvents(ShardState state, Age missed) {
+        for (DeviceState device : state.devices.values()) {
+            device.expiries.replaceAll((id, dueUs) -> missed.mayReach(dueUs) ? 0 : dueUs - missed.mostUs());
+        }
     }
 
     static void noteOutage(ShardState state, TookOver tookOver) {

@@ -7,7 +7,7 @@ import org.rouse.tuples.Age;
  * Tells every timer of a time that the steady clock has missed, as when all coordinators were down.
  *
  * <p>Nothing proves its length, so what moves plant by itself takes that as unknown. What people have set by the calendar, and what only calls
- * them, goes by the date, unless that has gone back.
+ * them, goes by the date, unless that has gone back. Events age by it too, since their devices time them as well.
  */
 final class Outages {
     private Outages() {}
@@ -21,6 +21,7 @@ final class Outages {
         tellRules(state);
         if (state.factVersion >= 5) {
             Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
+            DeviceFacts.ageEvents(state, missed);
             state.excursions.noteOutage(missed);
             state.shelvedAlarms.noteOutage(missed);
             state.notes.noteOutage(missed);
