@@ -172,7 +172,8 @@ final class RoundRequests {
                 .setForClient(!transaction.work.isRule())
                 .setNeedsVotes(transaction.work.program().needsVotes)
                 .setHeldUp(transaction.heldUp())
-                .setNeverHeld(!transaction.work.owner().wasHeld())
+                .setNeverHeld(
+                        !transaction.wasHeld() && !transaction.work.owner().wasHeld())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(VoteFreshness.LEAST_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (transaction.work.cause().getDecision().hasFollows()

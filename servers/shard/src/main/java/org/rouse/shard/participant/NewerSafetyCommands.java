@@ -52,11 +52,15 @@ final class NewerSafetyCommands {
             if (command == null || !context.plan().devices().containsKey(effect.bag())) {
                 continue;
             }
-            SafetyCommand last = context.state().device(effect.bag()).safetyCommand(Protos.data(command.get(0)));
-            if (last != null
-                    && last.getSteadyUs() > branch.startUs
-                    && !Protos.tuple(last.getTuple()).equals(command)) {
-                return superseded(branch, effect.bag(), last);
+            for (SafetyCommand last :
+                    context.state().device(effect.bag()).safetyCommands(Protos.data(command.get(0)))) {
+                // Nothing lesser can undo a hold. It only makes stale what another hold has kept from before the
+                // emergency.
+                if (last.getSteadyUs() > branch.startUs
+                        && !(last.getIsHold() && branch.request.getNeverHeld())
+                        && !Protos.tuple(last.getTuple()).equals(command)) {
+                    return superseded(branch, effect.bag(), last);
+                }
             }
             String why = causeToWait(branch, effect, command, context, claims);
             if (wait == null && why != null) {

@@ -401,12 +401,13 @@ public final class DeviceState {
         return holds.all();
     }
 
-    /** The point's last, unless a lesser {@code put} has moved the output since. */
-    public @Nullable SafetyCommand safetyCommand(ValueData point) {
-        return safetyCommands.stream()
-                .filter(command -> command.getTuple().getFields(0).equals(point))
-                .findFirst()
-                .orElse(null);
+    /** The point's last put and hold, unless a lesser {@code put} has moved the output since. */
+    public List<SafetyCommand> safetyCommands(ValueData point) {
+        return safetyCommands.isEmpty()
+                ? safetyCommands
+                : safetyCommands.stream()
+                        .filter(command -> command.getTuple().getFields(0).equals(point))
+                        .toList();
     }
 
     /** The newest {@code safety} command that stands on any of its outputs. */

@@ -22,6 +22,7 @@ final class Outages {
         if (state.factVersion >= 5) {
             Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
             DeviceFacts.ageEvents(state, missed);
+            SafetyCommands.noteOutage(state, missed);
             state.excursions.noteOutage(missed);
             state.shelvedAlarms.noteOutage(missed);
             state.notes.noteOutage(missed);

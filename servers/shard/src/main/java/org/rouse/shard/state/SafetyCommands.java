@@ -11,6 +11,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.TiedLines;
+import org.rouse.tuples.Age;
 
 /** Keeps the last {@code safety} command of each output, until a lesser {@code put} has given that another value. */
 final class SafetyCommands {
@@ -25,22 +26,36 @@ final class SafetyCommands {
                 continue;
             }
             TupleData tuple = op.getEntry().getTuple();
-            SafetyCommand last = device.safetyCommand(tuple.getFields(0));
+            List<SafetyCommand> earlier = device.safetyCommands(tuple.getFields(0));
             List<SafetyCommand> kept = new ArrayList<>(device.safetyCommands);
             if (urgency == Urgency.SAFETY
                     && state.plan.role(op.getBag(), Protos.tuple(tuple)) == PointSpec.Role.ACTUATOR) {
-                kept.remove(last);
+                boolean isHold = op.getVerb() == Verb.HOLD && state.factVersion >= 5;
+                kept.removeIf(last -> earlier.contains(last) && (last.getIsHold() || !isHold));
                 kept.add(SafetyCommand.newBuilder()
                         .setTuple(tuple)
                         .setTxn(txn)
-                        .setRule(last != null && last.getTxn().equals(txn) ? last.getRule() : rule)
+                        .setRule(earlier.stream()
+                                .filter(last -> last.getTxn().equals(txn))
+                                .map(SafetyCommand::getRule)
+                                .findAny()
+                                .orElse(rule))
                         .setSteadyUs(steadyUs)
+                        .setIsHold(isHold)
                         .build());
-            } else if (last != null && op.getStage() == 0 && !last.getTuple().equals(tuple) && !isHeld(device, tuple)) {
-                kept.remove(last);
+            } else if (op.getStage() == 0 && !isHeld(device, tuple)) {
+                kept.removeIf(last -> earlier.contains(last) && !last.getTuple().equals(tuple));
             }
             device.safetyCommands = List.copyOf(kept);
         }
+    }
+
+    /** A reading is dated back from the present, so one from within an outage would seem older than a command from before it. */
+    static void noteOutage(ShardState state, Age missed) {
+        state.devices
+                .values()
+                .forEach(device -> device.safetyCommands = shifted(device.safetyCommands, -missed.leastUs()));
+        state.heldUp.replaceAll((rule, held) -> BuildingImages.shifted(held, -missed.leastUs()));
     }
 
     static List<SafetyCommand> shifted(List<SafetyCommand> commands, long byUs) {

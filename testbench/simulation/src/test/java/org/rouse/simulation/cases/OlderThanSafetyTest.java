@@ -130,6 +130,18 @@ class OlderThanSafetyTest {
         assertThat(played.moves("a/fan")).containsExactly(5L, 30L);
     }
 
+    @Test
+    void aMatchThatBeganInAnOutageAfterTheSafetyCommandIsServed() {
+        Stage stage = kitchen("a/gas")
+                .rules(lines("rule cook; when; rd a/hob ('v', 1); do; put a/gas ('v', 1); end"))
+                .sample(25_000, "a/hob", 1, "");
+        for (int node = 1; node <= 3; node++) {
+            stage.fault("at: 22s, do: kill, target: coordinator " + node + ", for: 30s");
+        }
+
+        assertThat(stage.play(90).moves("a/gas")).endsWith(1L);
+    }
+
     private Stage kitchen(String gas) {
         return new Stage(folder)
                 .device("a/hob", "sensor", "0")
