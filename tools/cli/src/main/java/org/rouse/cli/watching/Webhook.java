@@ -41,6 +41,9 @@ final class Webhook {
     /** Those that a post without an answer said had cleared. It may have arrived all the same. */
     private final Set<String> mayThinkCleared = new HashSet<>();
 
+    /** All that such posts had. The receiver may believe either state, so it is told the present one. */
+    private final Map<String, OpenAlarm> mayHaveHeard = new LinkedHashMap<>();
+
     private record News(
             Map<String, OpenAlarm> opened,
             Map<String, OpenAlarm> changed,
@@ -98,6 +101,7 @@ final class Webhook {
         Map<String, OpenAlarm> untold = new LinkedHashMap<>(open);
         owed.forEach(untold::putIfAbsent);
         Map<String, OpenAlarm> over = new LinkedHashMap<>(told);
+        mayHaveHeard.forEach(over::putIfAbsent);
         over.keySet().removeAll(untold.keySet());
         untold.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
         Set<String> due = new LinkedHashSet<>(untold.keySet());
@@ -124,6 +128,7 @@ final class Webhook {
 
     /** The post may have been too large or slow for the receiver, or had one alarm that it never takes. Neither may stop the others. */
     private synchronized void failed(News news) {
+        List.of(news.opened, news.changed, news.cleared).forEach(mayHaveHeard::putAll);
         if (!isRepeat) {
             most = Math.max(1, news.keys.size() / 2);
         }
@@ -140,6 +145,7 @@ final class Webhook {
             failedAlone.clear();
         }
         mayThinkCleared.removeAll(news.keys);
+        mayHaveHeard.keySet().removeAll(news.keys);
         told.putAll(news.opened);
         told.putAll(news.changed);
         told.keySet().removeAll(news.cleared.keySet());
@@ -160,6 +166,7 @@ final class Webhook {
     private boolean isNews(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
         return hasOpened(key, alarm)
+                || mayHaveHeard.containsKey(key)
                 || (known != null
                         && !known.state().equals(alarm.state())
                         && !alarm.state().equals("active"));
@@ -172,7 +179,9 @@ final class Webhook {
             return false;
         }
         // A receiver that may take the cause for ended is put right, even if the alarm has left its route.
-        if (mayThinkCleared.contains(key) || (known != null && alarm.active() && !known.active())) {
+        if (mayThinkCleared.contains(key)
+                || (mayHaveHeard.containsKey(key) && alarm.state().equals("active"))
+                || (known != null && alarm.active() && !known.active())) {
             return true;
         }
         if (!isRouted.test(alarm)) {

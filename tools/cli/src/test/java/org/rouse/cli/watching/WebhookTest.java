@@ -1,5 +1,6 @@
 package org.rouse.cli.watching;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -262,6 +263,32 @@ class WebhookTest {
         tell(Map.of());
 
         assertThat(lists()).containsExactly("opened", "opened", "returned", "cleared");
+    }
+
+    @Test
+    void whateverAPostWithoutAnAnswerMayHaveToldIsPutRight() throws Exception {
+        Status.Shelving shelf = new Status.Shelving("1", "limit", "warm:b1/t", "ann", "defrosting", null);
+        Map<String, Map<String, OpenAlarm>> looks = Map.of(
+                "opened", Map.of("b1:1", warm(1, "t1", true, null, null)),
+                "returned", Map.of("b1:1", warm(1, "t1", false, null, null)),
+                "shelved", Map.of("b1:1", warm(1, "t1", true, null, shelf)),
+                "cleared", Map.of());
+        for (String story : List.of(
+                "opened shelved opened",
+                "opened returned opened",
+                "cleared opened shelved",
+                "opened cleared shelved",
+                "opened shelved cleared")) {
+            String[] states = story.split(" ", -1);
+            webhook = webhook(Duration.ofSeconds(30));
+            tell(requireNonNull(looks.get(states[0])));
+            status = 504;
+            assertThatThrownBy(() -> tell(requireNonNull(looks.get(states[1])))).hasMessageContaining("504");
+            status = 204;
+            tell(requireNonNull(looks.get(states[2])));
+
+            assertThat(lists()).as(story).endsWith(states[2]);
+        }
     }
 
     @Test
