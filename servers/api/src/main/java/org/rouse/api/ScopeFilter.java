@@ -87,9 +87,12 @@ final class ScopeFilter {
 
     /** Whether an alarm, or an action on one, lies in these zones. One about a rule or a key goes by the names in its text. */
     boolean isAbout(TreeScope zones, String building, String subject, String text) {
-        List<String> named =
-                paths(paths(subject).findAny().isPresent() ? subject : text).toList();
+        List<String> named = places(subject, text);
         return zones.covers(building) || (!named.isEmpty() && named.stream().allMatch(zones::covers));
+    }
+
+    private List<String> places(String subject, String text) {
+        return paths(paths(subject).findAny().isPresent() ? subject : text).toList();
     }
 
     ClusterStatus status(ClusterStatus status) {
@@ -223,7 +226,9 @@ final class ScopeFilter {
 
     private Optional<Alarm> alarm(String building, Alarm alarm) {
         boolean isWide = WIDE_KINDS.contains(alarm.getKind()) && scope.overlaps(building);
-        if (!isWide && !isAbout(scope, building, alarm.getSubject(), alarm.getText())) {
+        if (!isWide
+                && !scope.covers(building)
+                && places(alarm.getSubject(), alarm.getText()).stream().noneMatch(scope::covers)) {
             return Optional.empty();
         }
         Alarm.Builder shown = alarm.toBuilder()

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
@@ -178,6 +179,18 @@ class RouteScopesTest extends ApiFixture {
                 .containsExactly("paused b1", "halted b1", "unserved (out of scope)");
         assertThat(new ScopeFilter(ward, cluster).status("b2", status.build()).getAlarmsList())
                 .isEmpty();
+    }
+
+    @Test
+    void anAlarmThatNamesTwoZonesIsShownToEach() {
+        TokenGrant ward = new TokenGrant("ward", List.of(ScopedRole.parse("operator@b1/ward")), null, false);
+        ShardStatus.Builder status = ShardStatus.newBuilder();
+        status.addAlarmsBuilder().setKind("raised").setSubject("corridor").setText("smoke between b1/ward and b1/lab");
+        status.addAlarmsBuilder().setKind("raised").setSubject("corridor").setText("smoke between b1/lab and b1/store");
+
+        assertThat(new ScopeFilter(ward, cluster).status("b1", status.build()).getAlarmsList())
+                .extracting(Alarm::getText)
+                .containsExactly("smoke between b1/ward and (out of scope)");
     }
 
     @Test
