@@ -8,7 +8,7 @@
 
 **Fix.** [The cause is judged from the bags](bug-alarm-closes-when-its-rule-names-another-room.md), which every leader has. That alone would have let the next firing pass for a new match and take the acknowledgement off, so a rule with an `alarm` line also keeps a mark while it is due again.
 
-A backup had the same gap. It now holds whole alarms, conditions among them, and a restore dates their matches as it does the marks.
+A backup had the same gap. It now holds whole alarms, conditions among them.
 
 **Cost.** Backups of cluster version 5 have a new field.
 

@@ -158,6 +158,53 @@ class LimitAlarmOutageTest {
         assertThat(alarms(shop)).hasSize(raised).allMatch(Alarm::getCauseEnded);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0, 900", "true, 0, 950", "true, 3600, 900"})
+    void aNewExcursionDoesNotHideUnderABackupsAcknowledgement(
+            boolean isANewCluster, int liesS, int ppm, @TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        shop.ask("b1", ShardRequest.newBuilder().setAcknowledge(raiseAndName(shop)));
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "ppm", 400);
+        shop.pass(liesS);
+        if (isANewCluster) {
+            shop.loseCoordinators(Fault.Action.WIPE);
+        }
+        shop.restore(backup);
+        shop.sample("b1/co2", "ppm", ppm);
+        shop.resume();
+
+        assertThat(alarms(shop)).singleElement().matches(alarm -> !alarm.hasAcknowledged() && !alarm.getCauseEnded());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShelvingThatHasEndedDoesNotComeBackFromABackup(boolean ranOut, @TempDir Path folder) throws IOException {
+        Workshop shop = withTheTable(folder);
+        Shelve.Builder order = Shelve.newBuilder().setAlarm(raiseAndName(shop));
+        shop.ask("b1", ShardRequest.newBuilder().setShelve(order.setForMs(300_000)));
+        byte[] backup = shop.backUp();
+        if (ranOut) {
+            shop.pass(310);
+            shop.loseCoordinators(Fault.Action.WIPE);
+        } else {
+            shop.ask("b1", ShardRequest.newBuilder().setShelve(order.clearForMs()));
+        }
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(alarms(shop)).singleElement().matches(alarm -> !alarm.hasShelved());
+    }
+
+    private static Acknowledge.Builder raiseAndName(Workshop shop) {
+        shop.sample("b1/co2", "ppm", 900);
+        shop.pass(60);
+        return Acknowledge.newBuilder()
+                .setAlarm(alarms(shop).get(0).getId())
+                .setBy("ann")
+                .setWhy("a party");
+    }
+
     private static Workshop withTheTable(Path folder) throws IOException {
         Workshop shop = new Workshop(folder);
         Map<String, String> files = new HashMap<>(shop.files().files());

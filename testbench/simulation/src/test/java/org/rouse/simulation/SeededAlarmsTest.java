@@ -77,9 +77,11 @@ class SeededAlarmsTest {
     @MethodSource("seeds")
     void eachTrueCauseHasAnAlarmThatIsNotClearedWhileItLasts(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
+        boolean wasRestored = false;
         for (int step = 0; step < 24; step++) {
             int draw = random.nextInt(13);
             boolean wasBlind = isFirstBroken;
+            wasRestored |= draw == 5;
             boolean wasLeftOut = isFirstBroken || isSecondBroken || draw == 0;
             story.add("draw " + draw);
             switch (draw) {
@@ -98,7 +100,9 @@ class SeededAlarmsTest {
             for (Cause cause : Cause.values()) {
                 // A rule that finds its match after a blind time calls again, since that may be a new one.
                 boolean callsAgain = cause == Cause.RULE ? wasBlind : cause == Cause.RULE_ON_AN_AGGREGATE && wasLeftOut;
-                compare(cause, draw != 5, !callsAgain);
+                // So does a restored alarm of a limit or a rule at its first other reading.
+                boolean isOfAProbe = cause == Cause.FIRST_PROBE || cause == Cause.SECOND_PROBE;
+                compare(cause, draw != 5, !callsAgain && (isOfAProbe || !wasRestored));
             }
         }
     }

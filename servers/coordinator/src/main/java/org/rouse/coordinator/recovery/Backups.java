@@ -163,7 +163,8 @@ public final class Backups {
             Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long wallUs) {
         Map<String, BuildingImage> images = new HashMap<>();
         Stream.concat(backup.getBuildingsList().stream(), backup.getFormerBuildingsList().stream())
-                .forEach(image -> images.put(image.getBuilding(), aged(image, wallUs - backup.getTakenWallUs())));
+                .forEach(image -> images.put(
+                        image.getBuilding(), BackupAging.aged(image, wallUs - backup.getTakenWallUs(), wallUs)));
         List<String> buildings = backup.getBuildingsList().stream()
                 .map(BuildingImage::getBuilding)
                 .toList();
@@ -240,16 +241,6 @@ public final class Backups {
                         building ->
                                 insist(building, Mend.newBuilder().setBy(who).setResume(true), loaded))
                 .thenApply(resumed -> others);
-    }
-
-    /** The time for which the backup has lain counts towards its rules' rests. */
-    private static BuildingImage aged(BuildingImage image, long lainUs) {
-        if (image.getOversight().getRestingCount() == 0 || lainUs <= 0) {
-            return image;
-        }
-        BuildingImage.Builder aged = image.toBuilder();
-        aged.getOversightBuilder().getRestingBuilderList().forEach(rest -> rest.setForUs(rest.getForUs() + lainUs));
-        return aged.build();
     }
 
     /** No building may resume with the backup's site and without its bags. If the site is refused, each is left as it was found. */

@@ -1,12 +1,20 @@
 package org.rouse.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingImage;
 
-/** Saves a building's alarms and shelvings in a backup, and adds them to those of the building that is restored from it. */
+/**
+ * Saves a building's alarms and shelvings in a backup, and adds them to those of the building that is restored from it.
+ *
+ * <p>A backup must silence nothing new. A shard that has run the building knows better what is acknowledged and shelved, and takes neither from it.
+ */
 final class AlarmBackups {
     /** These conditions are about the log that a restore leaves behind. */
     private static final Set<String> OF_THE_EPOCH = Set.of("paused", "halted");
@@ -27,18 +35,19 @@ final class AlarmBackups {
     }
 
     static void restore(ShardState state, BuildingImage.Oversight backup, long steadyUs) {
-        List<Alarm> raised = Stream.concat(
+        boolean knowsBetter = state.factVersion >= AlarmKey.DETAILS_VERSION
+                && (state.committed > 0 || state.roll().stream().anyMatch(device -> device.sampledUs != 0));
+        Map<Boolean, List<Alarm>> byWaiting = Stream.concat(
                         backup.getAlarmsList().stream().map(AlarmBackups::fromOlderForm),
-                        backup.getOpenAlarmsList().stream().filter(alarm -> alarm.getId() != 0))
-                .toList();
-        state.alarms.restore(raised, backup.getAlarmsRaised(), state.factVersion);
-        state.conditions.restore(backup.getOpenAlarmsList().stream()
-                .filter(alarm -> alarm.getId() == 0)
-                .toList());
-        if (state.factVersion >= AlarmKey.DETAILS_VERSION) {
-            state.alarms.redateMatches(steadyUs);
+                        backup.getOpenAlarmsList().stream())
+                .map(alarm ->
+                        knowsBetter ? alarm.toBuilder().clearAcknowledged().build() : alarm)
+                .collect(Collectors.partitioningBy(alarm -> alarm.getId() != 0));
+        state.alarms.restore(requireNonNull(byWaiting.get(true)), backup.getAlarmsRaised(), state.factVersion);
+        if (!knowsBetter) {
+            state.conditions.restore(requireNonNull(byWaiting.get(false)));
+            state.shelvedAlarms.restore(backup, steadyUs);
         }
-        state.shelvedAlarms.restore(backup, steadyUs);
     }
 
     private static BuildingImage.Raised.Builder inOlderForm(Alarm alarm) {

@@ -191,6 +191,8 @@ public final class Excursions {
             open.remove(key);
             if (side.isNormal(limit, reading.value)) {
                 state.alarms.end(Set.of(alarm.getId()), listener);
+            } else if (alarm.getUnconfirmed()) {
+                state.alarms.confirm(alarm, alarm.getText().endsWith(" read " + reading.value + breach));
             }
         } else if (known != null && (reading.takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
             if (side.isNormal(limit, reading.value)) {

@@ -224,7 +224,7 @@ public final class RaisedAlarms {
                 .filter(RaisedAlarms::lasts)
                 .filter(hasEnded)
                 .toList()) {
-            put(alarm.toBuilder().setCauseEnded(true).build());
+            put(alarm.toBuilder().setCauseEnded(true).clearUnconfirmed().build());
             if (alarm.hasAcknowledged()) {
                 close(alarm, listener);
             }
@@ -259,17 +259,17 @@ public final class RaisedAlarms {
             Alarm alarm = inThisVersion(each, factVersion);
             if (!open.containsKey(AlarmKey.ofRaised(alarm))) {
                 put(alarm.toBuilder()
+                        .setUnconfirmed(alarm.hasDetail() && lasts(alarm))
                         .setId(alarm.getId() > givenOut ? alarm.getId() : ++lastId)
                         .build());
             }
         }
     }
 
-    /** A restore dates each match that has fired from this time. */
-    void redateMatches(long steadyUs) {
-        open.replaceAll((key, alarm) -> alarm.getKind().equals(KIND) && lasts(alarm)
-                ? alarm.toBuilder().setMatchSteadyUs(steadyUs).build()
-                : alarm);
+    /** The first reading since a restore is beyond the limit too. If it is another one, that may be a new excursion, which calls people again. */
+    void confirm(Alarm restored, boolean isTheSameReading) {
+        Alarm.Builder alarm = restored.toBuilder().clearUnconfirmed();
+        put((isTheSameReading ? alarm : alarm.clearAcknowledged()).build());
     }
 
     private long count(Alarm given, int room, int factVersion) {
