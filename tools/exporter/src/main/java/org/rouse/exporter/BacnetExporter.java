@@ -1,6 +1,13 @@
 package org.rouse.exporter;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -13,15 +20,12 @@ import java.util.function.Consumer;
 import org.rouse.bacnet.codec.ObjectId;
 import org.rouse.bacnet.link.BacnetNode;
 import org.rouse.client.AlarmWatch;
-import org.rouse.client.Answer;
 import org.rouse.client.DeviceChanges;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
-import org.rouse.client.Transaction;
-import org.rouse.exporter.FrontEndWrites.Fate;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Names;
 import org.rouse.site.ListedPoint;
@@ -35,18 +39,28 @@ public final class BacnetExporter {
     /** A front end has given up on a write by then. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** A try at a catalog that is out of reach holds up the looks. */
+    private static final Duration READ_SITE_EVERY = Duration.ofSeconds(5);
+
     private final RouseClient cluster;
     private final Choices choices;
     private final BacnetNode node;
     private final Loop loop;
-    private final Executor workers;
     private final Consumer<String> log;
     private final ObjectNumbers numbers;
     private final SiteDeviceServer server;
     private final Map<String, DeviceChanges> changes = new ConcurrentHashMap<>();
     private final Map<String, Long> versions = new ConcurrentHashMap<>();
     private final AlarmWatch alarms = new AlarmWatch();
-    private long siteVersion;
+    /** The last points.csv, for a start at a site whose line is down. */
+    private final Path pointsCopy;
+
+    private volatile long siteVersion;
+    /** A cluster that was restored meanwhile may have given that number to another site. */
+    private boolean wasWithoutTheCluster;
+
+    private boolean showsObjects;
+    private long readSiteNs = System.nanoTime();
     private String state = "";
 
     /**
@@ -64,11 +78,18 @@ public final class BacnetExporter {
         this.choices = choices;
         this.node = node;
         this.loop = loop;
-        this.workers = workers;
         this.log = log;
         numbers = new ObjectNumbers(choices.numbers);
         RecentWrites recent = new RecentWrites(Path.of(choices.numbers + ".writes"), loop, log);
-        server = new SiteDeviceServer(choices.device, choices.writers, this::submit, recent, loop, node::send);
+        ClusterWrites writes = new ClusterWrites(
+                this.cluster,
+                loop,
+                workers,
+                log,
+                () -> this.cluster.status().siteVersion() == siteVersion,
+                device -> look(Names.building(device)));
+        pointsCopy = Path.of(choices.numbers + ".points");
+        server = new SiteDeviceServer(choices.device, choices.writers, writes, recent, loop, node::send);
     }
 
     /** It answers nothing until it knows the site, or a front end would take its objects for deleted. It ends if the cluster turns its token away. */
@@ -88,6 +109,7 @@ public final class BacnetExporter {
                 if (failure instanceof RejectedException rejected && rejected.status() == 401) {
                     throw failure;
                 }
+                wasWithoutTheCluster = true;
                 announce("without the cluster, and tries again each second: " + failure.getMessage());
             }
         }
@@ -95,14 +117,15 @@ public final class BacnetExporter {
 
     private void look(Status status) throws IOException {
         List<OpenAlarm> open = List.copyOf(alarms.read(status).values());
-        if (status.siteVersion() != siteVersion) {
+        boolean isOutdated = status.siteVersion() != siteVersion;
+        if (isOutdated) {
             loop.execute(server::siteIsOutdated);
-            Map<ObjectId, ServedObject> served =
-                    numbers.assign(objectsOf(ListedPoint.readAll(cluster.pointsTable(status.siteVersion()))));
-            loop.execute(() -> server.show(served, status.siteVersion()));
-            siteVersion = status.siteVersion();
-            log.accept("Version " + siteVersion + " of the site has " + served.size() + " objects, which "
-                    + choices.numbers + " lists.");
+            siteVersion = 0;
+        }
+        if (status.siteVersion() != 0
+                && (isOutdated || (wasWithoutTheCluster && status.catalogLeader() != null))
+                && System.nanoTime() - readSiteNs >= 0) {
+            readSite(status.siteVersion());
         }
         loop.execute(() -> server.take(open));
         for (Status.Building building : status.buildings()) {
@@ -113,12 +136,58 @@ public final class BacnetExporter {
         }
     }
 
-    private void look(String building) {
+    private void readSite(long version) throws IOException {
+        String table;
+        try {
+            table = cluster.withPatience(Duration.ofSeconds(1)).pointsTable(version);
+        } catch (NoAnswerException | RejectedException failure) {
+            if (!showsObjects && !Files.exists(pointsCopy)) {
+                throw failure;
+            }
+            readSiteNs = System.nanoTime() + READ_SITE_EVERY.toNanos();
+            if (!showsObjects) {
+                log.accept("The site cannot be read, so the points of " + pointsCopy
+                        + " are shown, and take no writes: " + failure.getMessage());
+                show(Files.readString(pointsCopy), version, false);
+            }
+            return;
+        }
+        show(table, version, true);
+        siteVersion = version;
+        wasWithoutTheCluster = false;
+        try {
+            Files.move(
+                    Files.writeString(Path.of(pointsCopy + ".new"), table, CREATE, TRUNCATE_EXISTING, WRITE, SYNC),
+                    pointsCopy,
+                    ATOMIC_MOVE);
+        } catch (IOException failure) {
+            log.accept(pointsCopy + " cannot be written, so this server could not start while its site's line is down: "
+                    + failure);
+        }
+    }
+
+    private void show(String table, long version, boolean isInForce) throws IOException {
+        Map<ObjectId, ServedObject> served = numbers.assign(objectsOf(ListedPoint.readAll(table)));
+        loop.execute(() -> {
+            server.show(served, version);
+            if (!isInForce) {
+                server.siteIsOutdated();
+            }
+        });
+        showsObjects = true;
+        changes.values().forEach(DeviceChanges::startAgain);
+        log.accept("Version " + version + " of the site has " + served.size() + " objects, which " + choices.numbers
+                + " lists.");
+    }
+
+    /** False if the building's leader does not answer. */
+    private boolean look(String building) {
         DeviceChanges.Seen seen = changes.computeIfAbsent(building, first -> new DeviceChanges(building, cluster))
                 .look(versions.getOrDefault(building, 0L), device -> loop.execute(() -> server.take(device)));
         if (seen != DeviceChanges.Seen.UNKNOWN) {
             loop.execute(() -> server.heardFrom(building));
         }
+        return seen != DeviceChanges.Seen.UNKNOWN;
     }
 
     private List<ServedObject> objectsOf(List<ListedPoint> points) {
@@ -146,35 +215,6 @@ public final class BacnetExporter {
 
     private boolean shows(String building) {
         return choices.buildings.isEmpty() || choices.buildings.contains(building);
-    }
-
-    private void submit(Transaction transaction, String device, String why, long untilUs, Consumer<Fate> then) {
-        long leftUs = untilUs == Long.MAX_VALUE ? untilUs : untilUs - loop.nowUs();
-        long queuedNs = System.nanoTime();
-        workers.execute(() -> {
-            Fate fate = (System.nanoTime() - queuedNs) / 1_000 > leftUs
-                    ? Fate.NOT_COMMITTED
-                    : run(transaction, device, why);
-            loop.execute(() -> then.accept(fate));
-        });
-    }
-
-    /** It looks at the device before the write is acknowledged, so that the client reads what it wrote. */
-    private Fate run(Transaction transaction, String device, String why) {
-        Fate fate = Fate.UNKNOWN;
-        try {
-            Answer answer = cluster.because(why).submit(transaction);
-            fate = answer.committed() ? Fate.COMMITTED : Fate.NOT_COMMITTED;
-            log.accept(transaction.lines() + ": " + answer.outcome()
-                    + (answer.committed() ? "" : ", " + answer.reason() + ": " + answer.detail()));
-            look(Names.building(device));
-        } catch (NoAnswerException | RejectedException failure) {
-            log.accept(transaction.lines() + ": " + failure.getMessage());
-            return fate == Fate.UNKNOWN && failure instanceof RejectedException rejected && rejected.status() != 401
-                    ? Fate.NOT_COMMITTED
-                    : fate;
-        }
-        return fate;
     }
 
     private void announce(String now) {

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.rouse.tuples.Value;
 
 /**
  * Turns BACnet writes into holds and releases. A client repeats a request under the same invoke id, and every repeat has the first one's key and answer. A device's writes
- * run one at a time, in the order in which they came. Only the server's loop uses it.
+ * run one at a time, in the order in which they came, and none while an earlier one may still commit. Only the server's loop uses it.
  *
  * <pre>
  * waiting --its turn--> running --an outcome--> answered;   running --no outcome--> unknown --a repeat--> waiting
@@ -46,14 +45,19 @@ final class FrontEndWrites {
     private final SiteView view;
     private final Submitter submitter;
     private final RecentWrites recent;
+    private final SlotOrder slots;
     private final Map<Invocation, Order> remembered = new HashMap<>();
     private final Map<String, Queue<Order>> queues = new HashMap<>();
     private int waiting;
     private boolean knowsTheSite;
 
-    /** Runs a transaction on a device, and tells on the loop how it ended. It starts none after {@code untilUs}. */
+    /** The way to the cluster. It answers on the loop. */
     interface Submitter {
-        void submit(Transaction transaction, String device, String why, long untilUs, Consumer<Fate> then);
+        /** Runs a transaction on a device. It starts none after {@code untilUs}. */
+        void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then);
+
+        /** Makes sure that a transaction of unknown outcome has ended or never starts, however long that takes. */
+        void settle(Transaction transaction, Runnable then);
     }
 
     /** How far a write has got. */
@@ -74,32 +78,29 @@ final class FrontEndWrites {
         final Invocation invocation;
         final WriteProperty write;
         final Consumer<Optional<BacnetError>> answer;
-        final Supplier<Transaction> drafter;
+        final ServedPoint point;
 
         @Nullable
         Transaction transaction;
 
         Fate fate = Fate.UNKNOWN;
+        BacnetError refusal = BacnetError.OPERATIONAL_PROBLEM;
         /** A first try that cannot start by then is given up. */
         long untilUs;
 
         Loop.Timer forgetting = () -> {};
 
-        Order(
-                Invocation invocation,
-                WriteProperty write,
-                Consumer<Optional<BacnetError>> answer,
-                Supplier<Transaction> drafter) {
+        Order(Invocation invocation, WriteProperty write, Consumer<Optional<BacnetError>> answer, ServedPoint point) {
             this.invocation = invocation;
             this.write = write;
             this.answer = answer;
-            this.drafter = drafter;
+            this.point = point;
         }
 
         /** While the outcome is unknown nothing is said, since an error would mean that nothing changed. */
         void answerIfKnown() {
             if (fate == Fate.COMMITTED || fate == Fate.NOT_COMMITTED) {
-                answer.accept(fate == Fate.COMMITTED ? Optional.empty() : Optional.of(BacnetError.OPERATIONAL_PROBLEM));
+                answer.accept(fate == Fate.COMMITTED ? Optional.empty() : Optional.of(refusal));
             }
         }
     }
@@ -110,7 +111,16 @@ final class FrontEndWrites {
         this.view = view;
         this.submitter = submitter;
         this.recent = recent;
-        loop.execute(recent::load);
+        slots = new SlotOrder(loop, view);
+        loop.execute(() -> {
+            recent.load();
+            recent.unsettled().forEach(this::settle);
+        });
+    }
+
+    /** Of a transaction that a write has become. */
+    static String deviceOf(Transaction transaction) {
+        return transaction.lines().split(" ", 3)[1];
     }
 
     /** While a newer site is in force than the one shown, any point may have been closed. */
@@ -141,15 +151,16 @@ final class FrontEndWrites {
                     return;
                 }
             }
-            order = new Order(invocation, write, answer, () -> transaction(from, point, write));
+            order = new Order(invocation, write, answer, point);
             order.transaction = beforeRestart;
             remembered.put(invocation, order);
             forgetLater(order);
         }
         if (order.fate == Fate.UNKNOWN && objection.isEmpty()) {
             enqueue(order, point.subject());
+        } else {
+            order.answerIfKnown();
         }
-        order.answerIfKnown();
     }
 
     private boolean isRemembered(Order order) {
@@ -215,11 +226,7 @@ final class FrontEndWrites {
                         .map(each -> "release " + target + ") as " + each)
                         .collect(Collectors.joining("\n")));
         Transaction usual = Transaction.of(lines);
-        return new Transaction(
-                "bacnet-" + usual.key(),
-                lines,
-                usual.deadline(),
-                write.slot() <= ServedPoint.OPERATOR_SLOT ? "manual" : "normal");
+        return new Transaction("bacnet-" + usual.key(), lines, usual.deadline(), SlotOrder.priorityOf(write.slot()));
     }
 
     private void enqueue(Order order, String device) {
@@ -240,20 +247,44 @@ final class FrontEndWrites {
             queues.remove(device);
             return;
         }
-        if (order.transaction == null) {
-            order.transaction = order.drafter.get();
+        Transaction transaction = order.transaction != null
+                ? order.transaction
+                : transaction(order.invocation.client, order.point, order.write);
+        Optional<BacnetError> objection = recent.unsettled().stream()
+                        .anyMatch(other ->
+                                !other.equals(transaction) && deviceOf(other).equals(device))
+                ? Optional.of(BacnetError.DEVICE_BUSY)
+                : slots.objection(order.point, order.write);
+        if (objection.isPresent()) {
+            order.refusal = objection.get();
+            endFirst(queue, device, order.transaction == null ? Fate.NOT_COMMITTED : Fate.UNKNOWN);
+            return;
         }
-        if (isRemembered(order)) {
-            recent.save(order.invocation.fileName(), order.write, order.transaction);
-        }
-        submitter.submit(
-                order.transaction, device, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
-                    order.fate = fate;
-                    order.answerIfKnown();
-                    forgetLater(order);
-                    waiting--;
-                    queue.remove();
-                    runFirst(queue, device);
-                });
+        order.transaction = transaction;
+        recent.save(isRemembered(order) ? order.invocation.fileName() : null, order.write, transaction);
+        submitter.submit(transaction, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
+            if (fate == Fate.UNKNOWN) {
+                settle(transaction);
+            } else {
+                recent.settled(transaction);
+            }
+            if (fate == Fate.COMMITTED) {
+                slots.committed(order.point, order.write);
+            }
+            endFirst(queue, device, fate);
+        });
+    }
+
+    private void settle(Transaction transaction) {
+        submitter.settle(transaction, () -> recent.settled(transaction));
+    }
+
+    private void endFirst(Queue<Order> queue, String device, Fate fate) {
+        Order order = queue.remove();
+        order.fate = fate;
+        order.answerIfKnown();
+        forgetLater(order);
+        waiting--;
+        runFirst(queue, device);
     }
 }

@@ -42,6 +42,10 @@ record ServedPoint(ListedPoint listed) implements ServedObject {
                 .map(owner -> Integer.valueOf(owner.group(1)));
     }
 
+    static int slotOf(Hold hold) {
+        return writtenSlot(hold).orElse(SLOTS.getOrDefault(hold.priority(), PropertyRef.SLOTS));
+    }
+
     static boolean canShow(Point point) {
         return point.type() != Point.Type.STRING
                 && (point.role() == Point.Role.SENSOR || point.role() == Point.Role.ACTUATOR);
@@ -108,7 +112,7 @@ record ServedPoint(ListedPoint listed) implements ServedObject {
     private List<Tag> priorityArray(List<Hold> holds) {
         List<Tag> slots = new ArrayList<>(Collections.nCopies(PropertyRef.SLOTS, Tag.NULL));
         holds.stream().sorted(Comparator.comparing(Hold::inForce)).forEach(hold -> {
-            int index = writtenSlot(hold).orElse(SLOTS.getOrDefault(hold.priority(), PropertyRef.SLOTS)) - 1;
+            int index = slotOf(hold) - 1;
             slots.set(index, tag(hold.value()));
             Collections.fill(slots.subList(0, hold.inForce() ? index : 0), Tag.NULL);
         });

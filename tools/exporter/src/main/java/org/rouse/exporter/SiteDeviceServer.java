@@ -87,7 +87,7 @@ final class SiteDeviceServer {
     void take(Collection<OpenAlarm> open) {
         view.take(open);
         Stream.concat(
-                        Stream.concat(alarms.stream(), open.stream()).map(OpenAlarm::subject),
+                        Stream.concat(alarms.stream(), open.stream()).map(SiteView::subjectOf),
                         subjectsByBuilding.keySet().stream())
                 .distinct()
                 .forEach(this::changed);

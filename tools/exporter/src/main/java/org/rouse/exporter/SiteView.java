@@ -37,6 +37,11 @@ final class SiteView {
         this.loop = loop;
     }
 
+    /** The alarm of a limit or of a template's rule names its device after a colon, as in {@code fridge:h/fridge}. */
+    static String subjectOf(OpenAlarm alarm) {
+        return alarm.subject().substring(alarm.subject().lastIndexOf(':') + 1);
+    }
+
     /** Wired equipment is shown where it stands, and a wireless actuator where it is commanded to. */
     void take(Device device) {
         Map<String, Object> present = device.values();
@@ -55,7 +60,7 @@ final class SiteView {
         List<OpenAlarm> alarms =
                 open.stream().filter(alarm -> alarm.shelved() == null).toList();
         alarmsByBuilding = alarms.stream().collect(Collectors.groupingBy(OpenAlarm::building));
-        alarmsBySubject = alarms.stream().collect(Collectors.groupingBy(OpenAlarm::subject));
+        alarmsBySubject = alarms.stream().collect(Collectors.groupingBy(SiteView::subjectOf));
     }
 
     void heardFrom(String building) {

@@ -57,6 +57,7 @@ class SiteDeviceServerTest {
     private final Queue<Consumer<Fate>> running = new ArrayDeque<>();
     private final List<String> logged = new ArrayList<>();
     private final Path recentWrites;
+    private Consumer<Runnable> settling = Runnable::run;
     private SiteDeviceServer server;
 
     SiteDeviceServerTest(@TempDir Path folder) {
@@ -70,9 +71,17 @@ class SiteDeviceServerTest {
         server = new SiteDeviceServer(
                 9,
                 Set.of("10.0.0.5", "10.0.0.6"),
-                (transaction, device, why, untilUs, then) -> {
-                    submitted.add(transaction);
-                    running.add(then);
+                new FrontEndWrites.Submitter() {
+                    @Override
+                    public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
+                        submitted.add(transaction);
+                        running.add(then);
+                    }
+
+                    @Override
+                    public void settle(Transaction transaction, Runnable then) {
+                        settling.accept(then);
+                    }
                 },
                 new RecentWrites(recentWrites, clock, logged::add),
                 clock,
@@ -237,6 +246,87 @@ class SiteDeviceServerTest {
 
         assertThat(((Apdu.Failed) sent.get(0)).error()).hasToString(error);
         assertThat(submitted).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 8, false", "9, 16, false", "8, 3, true", "8, 8, true", "8, 9, true"})
+    void aWriteNeverTakesTheOutputFromAHigherSlot(int filled, int written, boolean runs) {
+        tell("ok", 20, hold(0, "client:bacnet:10.0.0.6:" + filled, true));
+
+        write(DESK, 1, Tag.ofReal(100), written);
+
+        assertThat(submitted).hasSize(runs ? 1 : 0);
+        assertThat(sent)
+                .isEqualTo(
+                        runs
+                                ? List.of()
+                                : List.of(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.WRITE_ACCESS_DENIED)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMMITTED, 1", "UNKNOWN, 1", "NOT_COMMITTED, 2"})
+    void aHigherWriteCountsBeforeAnyLookHasShownItsHold(Fate fate, int transactions) {
+        settling = then -> {};
+        write(DESK, 1, Tag.ofReal(0), 3);
+        write(OTHER_DESK, 1, Tag.ofReal(100), 8);
+
+        running.remove().accept(fate);
+
+        assertThat(submitted).hasSize(transactions);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "600, false", "0, true", "600, true"})
+    void noWriteFollowsOneThatMayStillCommit(int laterS, boolean restarts) {
+        List<Runnable> unsettled = new ArrayList<>();
+        settling = unsettled::add;
+        write(DESK, 1, Tag.ofReal(80), 8);
+        running.remove().accept(Fate.UNKNOWN);
+        clock.advance(laterS * 1_000_000L);
+        if (restarts) {
+            unsettled.clear();
+            startUs = clock.wallUs();
+            start();
+        }
+        tell("ok", 20);
+        write(DESK, 2, Tag.ofReal(0), 8);
+        assertThat(sent).containsExactly(new Apdu.Failed(2, WriteProperty.SERVICE, BacnetError.DEVICE_BUSY));
+
+        unsettled.forEach(Runnable::run);
+        write(DESK, 3, Tag.ofReal(0), 8);
+
+        assertThat(submitted).hasSize(2);
+    }
+
+    @Test
+    void nullIsRefusedForASlotThatShowsAPersonsHold() {
+        tell("ok", 20, hold(60, "client:janitor", true));
+
+        write(DESK, 1, Tag.NULL, 8);
+
+        assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.WRITE_ACCESS_DENIED));
+    }
+
+    @Test
+    void aLimitAlarmPutsItsDeviceInAlarmAndSubscribersAreTold() {
+        subscribe(HEALTH, SubscribeCov.Notices.UNCONFIRMED);
+        server.take(List.of(new OpenAlarm("c1", "h", "limit", "fridge:h/d", "above 8", null, 1)));
+
+        assertThat(notices()).hasSize(2);
+        assertThat(read(HEALTH, PropertyRef.STATUS_FLAGS))
+                .containsExactly(Tag.ofBits(4, List.of(PropertyRef.IN_ALARM_FLAG)));
+    }
+
+    @Test
+    void aSlotThatHasBeenRelinquishedRefusesNothing() {
+        write(DESK, 1, Tag.ofReal(0), 3);
+        write(DESK, 2, Tag.NULL, 3);
+        write(DESK, 3, Tag.ofReal(100), 8);
+
+        running.remove().accept(Fate.COMMITTED);
+        running.remove().accept(Fate.COMMITTED);
+
+        assertThat(submitted).hasSize(3);
     }
 
     @Test

@@ -53,6 +53,7 @@ public final class Bridge implements RouseClient.Watcher {
 
     private Map<String, Map<String, String>> units = Map.of();
     private long unitsVersion;
+    private long readUnitsAtLook;
     private long looks;
     private String state = "";
     private String trouble = "";
@@ -96,7 +97,9 @@ public final class Bridge implements RouseClient.Watcher {
                             task -> daemon(task).start());
                 }
                 look(status, open);
-                announce("online", "");
+                boolean isLed = status.buildings().isEmpty()
+                        || status.buildings().stream().anyMatch(building -> building.leader() != null);
+                announce(isLed ? "online" : "stale", isLed ? "" : "no building has a leader");
             } catch (IOException failure) {
                 announce("offline", String.valueOf(failure.getMessage()));
             } catch (NoAnswerException silence) {
@@ -149,20 +152,28 @@ public final class Bridge implements RouseClient.Watcher {
             broker.repeatRefused();
         }
         alarms.show(open);
-        if (status.siteVersion() != unitsVersion) {
+        if (status.siteVersion() != unitsVersion && looks >= readUnitsAtLook) {
             readUnits(status.siteVersion());
         }
         Set<String> gone = new HashSet<>(readings.keySet());
         for (Status.Building building : status.buildings()) {
             gone.remove(building.name());
-            if (building.leader() != null) {
-                readings.computeIfAbsent(building.name(), name -> new Readings(name, cluster, broker))
-                        .look(building.siteVersion(), units);
+            Readings own = readings.computeIfAbsent(building.name(), name -> new Readings(name, cluster, broker));
+            if (building.leader() == null || building.alarms().stream().anyMatch(alarm -> stills(alarm, building))) {
+                own.cannotLook();
+            } else {
+                own.look(building.siteVersion(), units);
             }
         }
         gone.forEach(
                 building -> Objects.requireNonNull(readings.remove(building)).keepOnly(Set.of()));
         deleteLeftovers(status);
+    }
+
+    private static boolean stills(Status.Alarm alarm, Status.Building building) {
+        return Set.of("paused", "halted").contains(alarm.kind())
+                && alarm.subject().equals(building.name())
+                && !Boolean.FALSE.equals(alarm.active());
     }
 
     /** A coordinator that knows of no building may only have yet to learn the site. */
@@ -172,7 +183,7 @@ public final class Bridge implements RouseClient.Watcher {
         leftovers.forget(
                 device -> readingsOf(device).filter(each -> each.has(device)).isPresent());
         leftovers.delete(device -> readingsOf(device)
-                .map(each -> each.isKnownToLack(device))
+                .map(each -> each.cannotVouchFor(device))
                 .orElse(!buildings.isEmpty() && !buildings.contains(Names.building(device))));
     }
 
@@ -183,16 +194,14 @@ public final class Bridge implements RouseClient.Watcher {
     private void readUnits(long version) {
         Map<String, Map<String, String>> byDevice = new HashMap<>();
         try {
-            ListedPoint.readAll(cluster.pointsTable(version)).stream()
+            ListedPoint.readAll(cluster.withPatience(Duration.ofSeconds(1)).pointsTable(version)).stream()
                     .filter(listed -> !listed.unit().isEmpty())
                     .forEach(listed -> byDevice.computeIfAbsent(listed.device(), first -> new TreeMap<>())
                             .put(listed.point().name(), listed.unit()));
-        } catch (RejectedException rejected) {
-            // A coordinator of 0.3.0 has no such request. The readings go without units until one does.
-            if (rejected.status() == 404) {
-                return;
-            }
-            throw rejected;
+        } catch (NoAnswerException | RejectedException failure) {
+            // A site whose line is down cannot reach the catalog. Its readings go without units meanwhile.
+            readUnitsAtLook = looks + LOOKS_BETWEEN_REPEATS;
+            return;
         }
         if (!byDevice.equals(units)) {
             readings.values().forEach(Readings::startAgain);

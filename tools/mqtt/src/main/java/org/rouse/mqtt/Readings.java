@@ -20,10 +20,15 @@ import org.rouse.client.RouseClient;
 final class Readings {
     static final String TOPIC = "readings";
 
+    /** A leader is replaced in far fewer. */
+    static final int MOST_BLIND_LOOKS = 5;
+
     private final DeviceChanges changes;
     private final Broker broker;
     private final Map<String, byte[]> published = new HashMap<>();
+    private final Map<String, Reading> last = new HashMap<>();
     private boolean hasSeenAll;
+    private int blindLooks;
 
     private record Reading(
             String health,
@@ -33,7 +38,11 @@ final class Readings {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> units,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String sampled) {}
+            String sampled) {
+        Reading lastKnown() {
+            return new Reading("unknown", values, held, standing, units, sampled);
+        }
+    }
 
     private record Holder(@Nullable String owner, String priority) {}
 
@@ -55,9 +64,27 @@ final class Readings {
             publish(device, units.getOrDefault(device.name(), Map.of()));
             names.add(device.name());
         });
+        if (seen == DeviceChanges.Seen.UNKNOWN) {
+            cannotLook();
+            return;
+        }
+        blindLooks = 0;
         if (seen == DeviceChanges.Seen.ALL) {
             keepOnly(names);
             hasSeenAll = true;
+        }
+    }
+
+    /** In place of a look at a building that takes no samples, or does not tell of them. */
+    void cannotLook() {
+        blindLooks = Math.min(blindLooks + 1, MOST_BLIND_LOOKS);
+        if (blindLooks == MOST_BLIND_LOOKS) {
+            changes.startAgain();
+            last.forEach((device, reading) -> {
+                if (!reading.equals(reading.lastKnown()) || published.getOrDefault(device, new byte[0]).length == 0) {
+                    publish(device, reading.lastKnown());
+                }
+            });
         }
     }
 
@@ -65,14 +92,16 @@ final class Readings {
         return published.containsKey(device);
     }
 
-    boolean isKnownToLack(String device) {
-        return hasSeenAll && !has(device);
+    /** Whether the device has gone, or nothing can be learned of it. */
+    boolean cannotVouchFor(String device) {
+        return (hasSeenAll || blindLooks == MOST_BLIND_LOOKS) && !has(device);
     }
 
     void keepOnly(Set<String> devices) {
         for (String device : List.copyOf(published.keySet())) {
             if (!devices.contains(device)) {
                 published.remove(device);
+                last.remove(device);
                 broker.delete(topic(device));
             }
         }
@@ -89,10 +118,16 @@ final class Readings {
                 held.put(hold.point(), new Holder(hold.owner(), hold.priority()));
             }
         }
-        byte[] payload = Payloads.write(
+        publish(
+                device.name(),
                 new Reading(device.health(), device.values(), held, Device.byPoint(device.standing()), units, sampled));
-        if (!Arrays.equals(published.put(device.name(), payload), payload)) {
-            broker.publish(topic(device.name()), payload, true);
+    }
+
+    private void publish(String device, Reading reading) {
+        byte[] payload = Payloads.write(reading);
+        last.put(device, reading);
+        if (!Arrays.equals(published.put(device, payload), payload)) {
+            broker.publish(topic(device), payload, true);
         }
     }
 

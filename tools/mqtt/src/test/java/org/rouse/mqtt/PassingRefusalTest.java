@@ -3,9 +3,11 @@ package org.rouse.mqtt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
+import org.rouse.client.RouseClient;
 
 /** A broker refuses everything for a while, as when its access list is wrong. */
 @Timeout(120)
@@ -112,6 +115,32 @@ class PassingRefusalTest {
         repeat(3, broker::repeatRefused);
 
         assertThat(taken).containsExactly("p/readings/gone ");
+    }
+
+    @Test
+    void theDevicesOfABuildingThatCannotBeSeenHaveAnUnknownHealthUntilItCan() throws Exception {
+        byte[] rows = "{'rows':[{'name':'h/d','health':'ok','tuples':[],'holds':[],'standing':[]}],'missing':[]}"
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        HttpServer api = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        api.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, rows.length);
+            exchange.getResponseBody().write(rows);
+            exchange.close();
+        });
+        api.start();
+        try {
+            URI address = URI.create("http://127.0.0.1:" + api.getAddress().getPort());
+            Readings readings = new Readings("h", new RouseClient(List.of(address), "token"), broker);
+            mostBytes = Integer.MAX_VALUE;
+            repeat(1, () -> readings.look(1, Map.of()));
+            repeat(2 * Readings.MOST_BLIND_LOOKS, readings::cannotLook);
+            repeat(1, () -> readings.look(1, Map.of()));
+        } finally {
+            api.stop(0);
+        }
+
+        assertThat(taken).map(message -> message.split("\"", -1)[3]).containsExactly("ok", "unknown", "ok");
     }
 
     private static Map<String, OpenAlarm> alarms(int count) {
