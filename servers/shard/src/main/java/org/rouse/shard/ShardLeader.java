@@ -23,6 +23,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Explainer;
 import org.rouse.shard.clients.LeaderHealth;
 import org.rouse.shard.clients.Reads;
+import org.rouse.shard.clients.RepeatedOrders;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.clients.RevocationGuard;
 import org.rouse.shard.clients.Submissions;
@@ -280,7 +281,9 @@ final class ShardLeader {
 
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
-        context.agenda().run(() -> errorContainment.serve(request, reply, () -> serve(request, reply)));
+        context.agenda()
+                .run(() -> errorContainment.serve(
+                        request, reply, () -> context.obey(request.getOrderId(), () -> serve(request, reply))));
     }
 
     void readFailed(ShardRequest request, Throwable error, Consumer<ShardReply> reply) {
@@ -292,6 +295,10 @@ final class ShardLeader {
         context.agenda()
                 .run(() -> errorContainment.serve(request, order.reply(), () -> {
                     long wallUs = context.loop().wallUs();
+                    if (RepeatedOrders.answer(request, context.state()) != null) {
+                        serve(request, replies.track(order.reply()));
+                        return;
+                    }
                     ShardReply barred = refusal(request);
                     ShardReply refusal =
                             barred != null ? barred : order.refusal(context.building(), context.state(), wallUs);
@@ -309,8 +316,11 @@ final class ShardLeader {
 
     private void serve(ShardRequest request, Consumer<ShardReply> reply) {
         ShardReply refusal = refusal(request);
+        ShardReply again = RepeatedOrders.answer(request, context.state());
         if (refusal != null) {
             reply.accept(refusal);
+        } else if (again != null) {
+            context.log().afterBarrier(() -> reply.accept(again));
         } else if (request.hasRoll()) {
             revocations.follow(request.getRoll(), submissions, reply);
         } else if (request.hasBar()) {
