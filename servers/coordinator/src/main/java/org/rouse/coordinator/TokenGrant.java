@@ -67,9 +67,9 @@ public record TokenGrant(
         return zones(ScopedRole::safety);
     }
 
-    /** The owner of its holds. Plain tokens share one, so that a program's holds outlast a change of its token. No owner may have an at sign, and no token a colon. */
+    /** The owner of its holds. Plain tokens share one, so that a program's holds outlast a change of its token. */
     public String owner() {
-        return isPlain() ? Owners.CLIENT : Owners.CLIENT + ":" + name.replace('@', ':');
+        return isPlain() ? Owners.CLIENT : Owners.ofToken(name);
     }
 
     public List<String> roleTexts() {

@@ -18,6 +18,11 @@ public final class Owners {
         return owner.equals(CLIENT) || owner.startsWith(CLIENT + ":");
     }
 
+    /** The owner that is named after a token or a person. No owner may have an at sign, and no token a colon. */
+    public static String ofToken(String name) {
+        return CLIENT + ":" + name.replace('@', ':');
+    }
+
     /** A client's lines, with an owner on each {@code hold} and {@code release}. It may release anybody's by name. */
     public static List<Line> ofClient(List<Line> lines, String client) {
         return lines.stream().map(line -> ofClient(line, client)).toList();

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Answer;
@@ -79,7 +80,7 @@ public final class Submissions {
     private long drainingSinceUs;
     private long drainingUntilUs = Long.MIN_VALUE;
 
-    private record Running(long linesHash, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
+    private record Running(long linesHash, String by, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
 
     public Submissions(
             LeaderContext context,
@@ -140,10 +141,15 @@ public final class Submissions {
 
     private void answerOrStart(Submit submit, @Nullable Decided known, Warrant warrant, Consumer<ShardReply> reply) {
         String key = submit.getKey();
-        long linesHash = Hashes.of(
-                submit.getOwner().isEmpty() ? submit.getLines() : submit.getOwner() + "\n" + submit.getLines());
+        long linesHash = linesHash(submit.getOwner(), submit.getLines());
         Running under = known == null ? running.get(key) : null;
-        if (under != null ? under.linesHash != linesHash : known != null && known.getLinesHash() != linesHash) {
+        if (under != null
+                ? !repeats(submit, under.linesHash, under.by)
+                : known != null
+                        && !repeats(
+                                submit,
+                                known.getLinesHash(),
+                                known.getDecision().getBy())) {
             reply.accept(ShardReply.newBuilder()
                     .setKeyReused("the key was used before with other lines; choose a new one")
                     .build());
@@ -162,7 +168,8 @@ public final class Submissions {
         } else if (!room.admits(submit.getUrgency())) {
             reply.accept(Replies.unavailable("the shard of " + context.building() + " is too busy to take a new key"));
         } else {
-            running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
+            running.put(
+                    key, new Running(linesHash, submit.getBy(), submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
             ErrorSource.Client client = new ErrorSource.Client(Decided.newBuilder()
                     .setUrgency(submit.getUrgency())
                     .setLinesHash(linesHash)
@@ -181,6 +188,16 @@ public final class Submissions {
                 context.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause()));
             }
         }
+    }
+
+    /** Whether these are the lines that a token sent first. Their hash may cover that token's owner, which the next one need not share. */
+    private static boolean repeats(Submit submit, long firstHash, String firstToken) {
+        return Stream.of(submit.getOwner(), "", Owners.ofToken(firstToken))
+                .anyMatch(owner -> linesHash(owner, submit.getLines()) == firstHash);
+    }
+
+    private static long linesHash(String owner, String lines) {
+        return Hashes.of(owner.isEmpty() ? lines : owner + "\n" + lines);
     }
 
     /** For a backup: the answer for every key that has been decided by this moment. One may come twice. */
