@@ -35,6 +35,7 @@ final class GroupFactory {
     private final WatchedDisk disk;
     private final VolumeHost volumes;
     private final SplittableRandom random;
+    private final TransactionRoom room;
     private final Loop loop;
     private final long[] loadByLoop;
 
@@ -55,6 +56,7 @@ final class GroupFactory {
         this.disk = disk;
         this.volumes = volumes;
         this.random = random;
+        room = new TransactionRoom(resources.heapBytes());
         loop = hostedGroups.loop();
         loadByLoop = new long[resources.loops().size()];
     }
@@ -99,7 +101,8 @@ final class GroupFactory {
                         own,
                         leaders,
                         resources.background(),
-                        hostedGroups.siteRevocations()));
+                        hostedGroups.siteRevocations(),
+                        room));
     }
 
     /** For one loop. A node that never holds a group keeps nothing for it. */

@@ -1,7 +1,6 @@
 package org.rouse.coordinator;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.ReplicatedService;
+import org.rouse.coordinator.peers.SearchTurns;
 import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.Retentions;
 import org.rouse.coordinator.proto.CatalogReply;
@@ -28,6 +28,7 @@ import org.rouse.replication.MachineImage;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
 import org.rouse.shard.clients.RecentDecisions;
+import org.rouse.shard.clients.Replies;
 import org.rouse.site.Retention;
 
 /** A shard, as a group that answers clients' requests and the catalog's plans. */
@@ -35,11 +36,6 @@ final class ShardService implements ReplicatedService {
     private static final long POLL_US = 10_000;
     private static final int MOST_POLLS = 1000;
     private static final int MOST_FILLED = 512;
-    private static final int MOST_WAITING_FILLS = 4_096;
-
-    /** The gaps in watchers' pages, of which the first is being filled. Each decodes its own copy of the history, so together they could fill the heap. */
-    private final ArrayDeque<Runnable> fills = new ArrayDeque<>();
-
     private static final long RETENTION_SETTLES_US = 10_000_000;
 
     private final Shard shard;
@@ -48,6 +44,8 @@ final class ShardService implements ReplicatedService {
     private final ThreadWatchdog threadWatchdog;
     private final boolean hasOwnThread;
     private final SiteRevocations revocations;
+    private final TransactionRoom room;
+    private final SearchTurns searches;
     private final Loop loop;
     private final Executor background;
     private long snapshotIndex;
@@ -62,7 +60,10 @@ final class ShardService implements ReplicatedService {
             Loop loop,
             @Nullable Loop leadersLoop,
             Executor background,
-            SiteRevocations revocations) {
+            SiteRevocations revocations,
+            TransactionRoom room) {
+        this.room = room;
+        searches = new SearchTurns(loop);
         this.revocations = revocations;
         threadWatchdog = new ThreadWatchdog(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         hasOwnThread = leadersLoop != null;
@@ -93,9 +94,47 @@ final class ShardService implements ReplicatedService {
             return;
         }
         ShardRequest request = question.getShard();
-        Consumer<ShardReply> reply = answer -> result.accept(Result.newBuilder()
-                .setShard(within(request.getMostBytes(), answer))
-                .build());
+        Consumer<ShardReply> reply = replyTo(request, result);
+        if (request.hasSubmit()) {
+            submit(request, reply);
+        } else if (request.hasRecall() || request.hasAudit() || request.hasTrend()) {
+            searches.take(question, result, found -> search(request, replyTo(request, found)));
+        } else if (request.hasPointValues()) {
+            shard.readOnly(
+                    request,
+                    reply,
+                    () -> reply.accept(ShardReply.newBuilder()
+                            .setTrend(shard.pointValues())
+                            .build()));
+        } else if (request.hasWatch()) {
+            shard.request(request, answer -> {
+                long missed = answer.getDecisions().getMissed();
+                if (missed > 0
+                        && answer.getDecisions().getEpoch()
+                                == request.getWatch().getEpoch()) {
+                    searches.take(question, result, found -> fillGap(request, missed, replyTo(request, found)));
+                } else {
+                    reply.accept(answer);
+                }
+            });
+        } else {
+            shard.request(request, reply);
+        }
+    }
+
+    private void submit(ShardRequest request, Consumer<ShardReply> reply) {
+        long bytes = TransactionRoom.bytesOf(request.getSubmit().getLines());
+        if (!room.enter(bytes, request.getSubmit().getUrgency())) {
+            reply.accept(Replies.unavailable("too many large transactions wait at its leader; ask again"));
+            return;
+        }
+        shard.request(request, answer -> {
+            room.leave(bytes);
+            reply.accept(answer);
+        });
+    }
+
+    private void search(ShardRequest request, Consumer<ShardReply> reply) {
         if (request.hasRecall()) {
             shard.readOnly(
                     request,
@@ -105,52 +144,41 @@ final class ShardService implements ReplicatedService {
                             request.getMostBytes(),
                             page -> reply.accept(
                                     ShardReply.newBuilder().setDecisions(page).build())));
-        } else if (request.hasAudit() || request.hasTrend()) {
-            shard.readOnly(request, reply, () -> records.answer(request, shard.committed(), reply));
-        } else if (request.hasPointValues()) {
-            shard.readOnly(
-                    request,
-                    reply,
-                    () -> reply.accept(ShardReply.newBuilder()
-                            .setTrend(shard.pointValues())
-                            .build()));
-        } else if (request.hasWatch()) {
-            shard.request(request, answer -> fillGap(request, answer, reply));
         } else {
-            shard.request(request, reply);
+            shard.readOnly(request, reply, () -> records.answer(request, shard.committed(), reply));
         }
     }
 
-    /** A replica remembers no decision from before the snapshot that it started from, but the history has them. */
-    private void fillGap(ShardRequest request, ShardReply answer, Consumer<ShardReply> reply) {
+    /** A replica remembers few large decisions, and none from before the snapshot that it started from, but the history has them. */
+    private void fillGap(ShardRequest request, long missed, Consumer<ShardReply> reply) {
         Watch watch = request.getWatch();
-        Decisions page = answer.getDecisions();
         long after = Math.max(watch.getCursor(), history.cursor() - RecentDecisions.KEPT);
-        long last = Math.min(watch.getCursor() + page.getMissed(), after + MOST_FILLED);
-        if (last <= after || page.getEpoch() != watch.getEpoch() || fills.size() >= MOST_WAITING_FILLS) {
-            reply.accept(answer);
+        long last = Math.min(watch.getCursor() + missed, after + MOST_FILLED);
+        if (last <= after) {
+            shard.request(request, reply);
             return;
         }
-        fills.add(() -> history.between(after, last + 1, found -> {
-            fills.remove();
-            if (!fills.isEmpty()) {
-                loop.execute(fills.element());
+        history.between(after, last + 1, found -> {
+            if (found.isEmpty()) {
+                shard.request(request, reply);
+                return;
             }
             Decisions all = Decisions.newBuilder()
                     .addAllDecisions(found)
                     .setMissed(after - watch.getCursor())
                     .setCursor(after + found.size())
                     .build();
-            Decisions.Builder filled =
-                    RecentDecisions.firstPage(all, request.getMostBytes()).setEpoch(page.getEpoch());
-            reply.accept(
-                    found.isEmpty()
-                            ? answer
-                            : answer.toBuilder().setDecisions(filled).build());
-        }));
-        if (fills.size() == 1) {
-            fills.element().run();
-        }
+            reply.accept(ShardReply.newBuilder()
+                    .setDecisions(RecentDecisions.firstPage(all, request.getMostBytes())
+                            .setEpoch(watch.getEpoch()))
+                    .build());
+        });
+    }
+
+    private static Consumer<ShardReply> replyTo(ShardRequest request, Consumer<Result> result) {
+        return answer -> result.accept(Result.newBuilder()
+                .setShard(within(request.getMostBytes(), answer))
+                .build());
     }
 
     /** A little more is asked for than is needed now, since the next answer may differ. */

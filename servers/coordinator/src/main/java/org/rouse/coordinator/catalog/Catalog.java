@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.audit.AuditSearch;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.ReplicatedService;
+import org.rouse.coordinator.peers.SearchTurns;
 import org.rouse.coordinator.proto.CatalogFact;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogSnapshot;
@@ -30,6 +31,7 @@ import org.rouse.shard.recording.AuditRecorder;
 
 /** One member of the catalog: the replicated state, and while it leads, a {@link CatalogLeader} for that term. */
 public final class Catalog implements ReplicatedService {
+    private final SearchTurns searches;
     private final Loop loop;
     private final Executor background;
     private final CatalogHost host;
@@ -48,6 +50,7 @@ public final class Catalog implements ReplicatedService {
         this.audit = audit;
         recorder = new AuditRecorder("", audit::add);
         this.loop = loop;
+        searches = new SearchTurns(loop);
         this.background = background;
         this.host = host;
         state = new CatalogState(founding);
@@ -175,16 +178,21 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void answer(Question question, Consumer<Result> result) {
         if (question.getCatalog().hasAudit()) {
-            List<Action> undoings = state.undoings();
-            audit.read(
-                    all -> CatalogLeader.reply(CatalogReply.newBuilder()
-                            .setAudit(AuditSearch.withUndoneMarked(
-                                    AuditSearch.page(all, question.getCatalog().getAudit()), "", undoings))),
-                    found -> result.accept(
-                            found != null
-                                    ? found
-                                    : LeaderCaller.unavailable(
-                                            "the catalog's leader could not read its audit; ask again")));
+            searches.take(question, result, answer -> {
+                List<Action> undoings = state.undoings();
+                audit.read(
+                        all -> CatalogLeader.reply(CatalogReply.newBuilder()
+                                .setAudit(AuditSearch.withUndoneMarked(
+                                        AuditSearch.page(
+                                                all, question.getCatalog().getAudit()),
+                                        "",
+                                        undoings))),
+                        found -> answer.accept(
+                                found != null
+                                        ? found
+                                        : LeaderCaller.unavailable(
+                                                "the catalog's leader could not read its audit; ask again")));
+            });
             return;
         }
         CatalogLeader leading = Objects.requireNonNull(leader);

@@ -162,7 +162,7 @@ public final class Cells {
         if (intake.isLimited() || !unread.isEmpty()) {
             CellSession cell = cells.get(message.getCell());
             if (cell == null || !cell.isUrgent(message)) {
-                unread.add(message.getCell(), reader);
+                unread.add(message.getCell(), message.getSerializedSize(), reader);
                 return;
             }
             unread.readAllOf(message.getCell());

@@ -20,10 +20,13 @@ final class UnreadBatches {
     /** Beyond this they are read as they come, so that the transport's own bound holds again. */
     private static final int MOST = 10_000;
 
+    private static final int MOST_BYTES = 4 << 20;
+
     private final Loop loop;
     private final LongSupplier steadyUs;
     private final LongConsumer unreadSince;
     private final ArrayDeque<Unread> queue = new ArrayDeque<>();
+    private long waitingBytes;
     private boolean reading;
 
     private record Unread(String cell, long sinceUs, Runnable reader) {}
@@ -39,8 +42,12 @@ final class UnreadBatches {
         return queue.isEmpty();
     }
 
-    void add(String cell, Runnable reader) {
-        queue.add(new Unread(cell, steadyUs.getAsLong(), reader));
+    void add(String cell, int bytes, Runnable reader) {
+        waitingBytes += bytes;
+        queue.add(new Unread(cell, steadyUs.getAsLong(), () -> {
+            waitingBytes -= bytes;
+            reader.run();
+        }));
         read(queue.size() - MOST);
     }
 
@@ -49,7 +56,7 @@ final class UnreadBatches {
         if (queue.isEmpty()) {
             task.run();
         } else {
-            add("", task);
+            add("", 0, task);
         }
     }
 
@@ -60,7 +67,7 @@ final class UnreadBatches {
     }
 
     private void read(int count) {
-        for (int left = count; left > 0 && !queue.isEmpty(); left--) {
+        for (int left = count; (left > 0 || waitingBytes > MOST_BYTES) && !queue.isEmpty(); left--) {
             queue.remove().reader.run();
         }
         unreadSince.accept(queue.isEmpty() ? Long.MAX_VALUE : queue.element().sinceUs);

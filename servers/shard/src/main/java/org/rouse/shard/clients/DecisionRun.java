@@ -21,6 +21,15 @@ public record DecisionRun(List<EncodedDecision> decisions, long cursor, long mis
                 page.getMissed());
     }
 
+    /** The oldest, up to the one that passes this size. */
+    DecisionRun first(int bytes) {
+        int count = 0;
+        for (long taken = 0; count < decisions.size() && taken <= bytes; count++) {
+            taken += decisions.get(count).sizeBytes();
+        }
+        return new DecisionRun(decisions.subList(0, count), cursor - (decisions.size() - count), missed);
+    }
+
     public Decisions decode() {
         Decisions.Builder page = withoutDecisions();
         decisions.forEach(decision -> page.addDecisions(decision.decode()));

@@ -131,7 +131,7 @@ public final class RecentDecisions {
     }
 
     private Decisions.Builder pageAfter(long from, int pageBytes) {
-        return firstPage(decisionsAfter(from).decode(), pageBytes);
+        return firstPage(decisionsAfter(from).first(pageBytes).decode(), pageBytes);
     }
 
     private static int pageBytes(int mostBytes) {

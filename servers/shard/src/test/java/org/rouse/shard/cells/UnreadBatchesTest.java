@@ -17,7 +17,7 @@ class UnreadBatchesTest {
     UnreadBatchesTest() {
         for (int count = 0; count < 100; count++) {
             int batch = count;
-            unread.add("cell-" + batch % 10, () -> read.add(batch));
+            unread.add("cell-" + batch % 10, 100, () -> read.add(batch));
         }
     }
 
@@ -36,6 +36,16 @@ class UnreadBatchesTest {
         clock.advance(1);
 
         assertThat(read.indexOf(-1)).isBetween(0, 12);
+    }
+
+    @Test
+    void largeBatchesAreReadAsTheyComeOnceFourMebibytesWait() {
+        for (int count = 100; count < 200; count++) {
+            int batch = count;
+            unread.add("cell-0", 128 << 10, () -> read.add(batch));
+        }
+
+        assertThat(read).hasSize(200 - 32).isSorted();
     }
 
     @Test
