@@ -63,13 +63,13 @@ final class RecoveryRoutes {
 
     void replace(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = call.order(body, List.of("device", "unit"));
+            RequestFields fields = call.order(body, List.of("device", "unit", "disarm"));
             int unit = (int) fields.number("unit", 0, MOST_UNITS);
             if (unit < 2) {
                 throw Rejection.invalid("unit is needed: 2 for a device's first replacement, and so on");
             }
             call.await(
-                    repairs.replace(device(fields), unit, token.name()),
+                    repairs.replace(device(fields), unit, token.name(), fields.names("disarm")),
                     applied -> call.reply(200, json -> json.writeNumberField("unit", unit)));
         });
     }

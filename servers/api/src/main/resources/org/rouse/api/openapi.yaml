@@ -516,7 +516,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [device, unit], properties: {device: {type: string}, unit: {type: integer, minimum: 2, maximum: 10000}, why: {type: string}}}
+            schema: {type: object, required: [device, unit], properties: {device: {type: string}, unit: {type: integer, minimum: 2, maximum: 10000}, disarm: {type: array, maxItems: 1000, items: {type: string}}, why: {type: string}}}
       responses:
         "200":
           description: The unit that is the device now, from 1.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardRequest;
@@ -105,6 +106,23 @@ class HarmfulEditTest {
 
         assertRefused(files("number,200", "number,190"), EditWaivers.NONE, "b1/lab/fan-b would take no part");
         assertThat(apply(files("b1/lab/fan-b,.*\\n", ""), EditWaivers.NONE).changed())
+                .isTrue();
+    }
+
+    @Test
+    void aWorkingUnitOfASafetyRuleIsReplacedOnlyWithConsentAndASilentOneWithout() {
+        EditedCampus unlisted = new EditedCampus(files(",[0-9a-f]{16},", ",,"), id -> new MemoryFlash());
+        RecoveryOrders repairs = new RecoveryOrders(unlisted.node());
+
+        assertThatThrownBy(() -> unlisted.await(repairs.replace("b1/lab/smoke", 2, "ann")))
+                .hasMessageContaining("--disarm smoke:b1/lab");
+
+        unlisted.device("b1/lab/smoke", Action.JAM, true);
+        unlisted.pass(120);
+        assertThat(unlisted.await(repairs.replace("b1/lab/smoke", 2, "ann")).changed())
+                .isTrue();
+        assertThat(unlisted.await(repairs.replace("b1/lab/fan-a", 2, "ann", List.of("smoke")))
+                        .changed())
                 .isTrue();
     }
 

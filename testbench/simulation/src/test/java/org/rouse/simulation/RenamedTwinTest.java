@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
 import org.rouse.tuples.Value;
 
 /** A site whose rooms and templates are renamed, swapped and rolled back does what its unedited twin does. */
@@ -47,6 +49,15 @@ class RenamedTwinTest {
                 }
             }
             site.apply(points(names), RULES.replace("-N", "-" + generation), units);
+        }
+
+        void killTheLeader() {
+            String leader = site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                    .getStatus()
+                    .getLeader();
+            site.campus.fault(Target.COORDINATOR, leader, Action.KILL, true);
+            site.pass(2);
+            site.campus.fault(Target.COORDINATOR, leader, Action.KILL, false);
         }
 
         void disable(int room, long forMs) {
@@ -103,6 +114,10 @@ class RenamedTwinTest {
             List<String> names = new ArrayList<>(List.of("b1/r-a", "b1/r-b", "b1/r-c", "b1/r-d"));
             Collections.shuffle(names, new Random(random.nextLong()));
             edited.edit(random.nextInt(4) == 0 ? edited.names : names.subList(0, ROOMS.size()), random.nextInt(2));
+            if (step == 7) {
+                edited.killTheLeader();
+                twin.killTheLeader();
+            }
             twin.site.pass(45);
             edited.site.pass(45);
             assertThat(edited.collect()).as("after edit %d", step).isEqualTo(twin.collect());

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -94,7 +95,16 @@ public final class Maintenance {
     }
 
     public void replace(String device, int unit) {
-        client.call("PUT", "/v1/unit", Map.of("device", device, "unit", unit), TRY, WORK, Unit.class);
+        replace(device, unit, List.of());
+    }
+
+    /** {@code disarm} has the safety rules that may lose a unit which still works. */
+    public void replace(String device, int unit, List<String> disarm) {
+        Map<String, Object> body = new HashMap<>(Map.of("device", device, "unit", unit));
+        if (!disarm.isEmpty()) {
+            body.put("disarm", disarm);
+        }
+        client.call("PUT", "/v1/unit", body, TRY, WORK, Unit.class);
     }
 
     private List<Paused> post(String path, Map<String, Object> body) {

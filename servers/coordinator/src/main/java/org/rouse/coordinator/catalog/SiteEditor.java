@@ -24,6 +24,7 @@ import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.RuleMoves;
 import org.rouse.coordinator.plans.RuleSuccessors;
+import org.rouse.coordinator.plans.SavedAddresses;
 import org.rouse.coordinator.plans.TupleLosses;
 import org.rouse.coordinator.plans.UnitReplacement;
 import org.rouse.coordinator.proto.CatalogReply;
@@ -162,7 +163,9 @@ final class SiteEditor {
             if (repeated) {
                 return () -> answerAgain(edit, draft);
             }
-            List<String> objections = Places.objections(directory, draft.residences);
+            List<String> objections = new ArrayList<>(Places.objections(directory, draft.residences));
+            objections.addAll(
+                    SavedAddresses.objections(edit.site.getUnitsList(), plans, draft.compiled.changedPlans()));
             if (!objections.isEmpty()) {
                 return () -> refuse(edit, CatalogLeader.mistakes(objections));
             }

@@ -129,7 +129,7 @@ public final class DisarmedRules {
         if (WiredSpecs.isWired(after)) {
             return null;
         }
-        if (WiredSpecs.isWired(before) || StrandedWork.listsAnotherUnit(before, after)) {
+        if (WiredSpecs.isWired(before) || Units.hardwareId(before) != Units.hardwareId(after)) {
             return "its new unit has joined";
         }
         if (!before.getCell().equals(after.getCell())) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,10 +72,7 @@ public final class RuleSuccessors {
         before = new RuleShapes(changes.stream().map(PlanChange::before).toList(), renames, changing);
         after = new RuleShapes(changes.stream().map(PlanChange::after).toList(), Map.of(), changing);
         if (renames.isEmpty()) {
-            // This only saves parsing.
-            Set<PlannedRule> differing = inOnlyOne(old, next);
-            old.retainAll(differing);
-            next.retainAll(differing);
+            leaveOutWhatKeepsItsPlace(old, next, inOnlyOne(oldNames, newNames));
         }
         pair(old, next, RuleShapes::shape, same);
         old.removeIf(rule -> newNames.contains(rule.name()));
@@ -103,6 +101,32 @@ public final class RuleSuccessors {
                         .noneMatch(bag -> bag != null
                                 && reused.contains(bag)
                                 && !Names.building(bag).equals(rule.home()));
+    }
+
+    /** Without this, a new threshold in one template would have all its rules parsed twice more. */
+    private static void leaveOutWhatKeepsItsPlace(
+            Set<PlannedRule> old, Set<PlannedRule> next, Set<String> comingOrGoing) {
+        Set<PlannedRule> differing = inOnlyOne(old, next);
+        old.retainAll(differing);
+        next.retainAll(differing);
+        Set<Integer> unmatched = inOnlyOne(
+                old.stream().map(RuleSuccessors::roughHash).collect(Collectors.toSet()),
+                next.stream().map(RuleSuccessors::roughHash).collect(Collectors.toSet()));
+        Predicate<PlannedRule> isOnlyEdited =
+                rule -> !comingOrGoing.contains(rule.name()) && unmatched.contains(roughHash(rule));
+        old.removeIf(isOnlyEdited);
+        next.removeIf(isOnlyEdited);
+    }
+
+    /** While no device is renamed, two rules with one shape have the same. */
+    private static int roughHash(PlannedRule rule) {
+        return rule.text()
+                .lines()
+                .skip(1)
+                .filter(line -> line.contains("(") && !line.contains("/_"))
+                .mapToInt(line -> line.substring(line.indexOf('('), Math.max(line.indexOf('('), line.lastIndexOf(')')))
+                        .hashCode())
+                .sum();
     }
 
     /** Takes the pairs out of both sets. Among rules of one form, the name decides, then the template, then the zone. */

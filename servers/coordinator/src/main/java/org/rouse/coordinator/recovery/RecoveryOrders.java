@@ -61,8 +61,12 @@ public final class RecoveryOrders {
         return fitted(device).thenApply(fitted -> fitted.getReplacements() + 1);
     }
 
-    /** Makes this unit the device, in a new version of the site with the same files. It is safe to repeat. */
     public CompletableFuture<InstalledSite> replace(String device, int unit, String who) {
+        return replace(device, unit, who, List.of());
+    }
+
+    /** Makes this unit the device, in a new version of the site with the same files. It is safe to repeat. */
+    public CompletableFuture<InstalledSite> replace(String device, int unit, String who, List<String> disarm) {
         List<Unit> units = List.of(
                 Unit.newBuilder().setDevice(device).setReplacements(unit - 1).build());
         return fitted(device)
@@ -83,7 +87,12 @@ public final class RecoveryOrders {
                     return coordinator
                             .source(version)
                             .thenCompose(files -> coordinator.apply(
-                                    files, who, device + " is now unit " + unit, version, units, EditWaivers.NONE));
+                                    files,
+                                    who,
+                                    device + " is now unit " + unit,
+                                    version,
+                                    units,
+                                    new EditWaivers(false, disarm, List.of())));
                 });
     }
 

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Reasons;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
@@ -79,11 +80,9 @@ public record RecoveryOrder(
         for (BuildingImage.Device device : order.getLoad().getDevicesList()) {
             Unit unit = device.getUnit();
             DeviceSpec spec = state.plan().devices().get(unit.getDevice());
-            if (spec != null
-                    && spec.getReplacements() == unit.getReplacements()
-                    && spec.getAddress() != unit.getAddress()) {
-                return mistake("this cluster and the backup give " + spec.getName() + " different radio addresses;"
-                        + " restore into a cluster that has never had a site");
+            String objection = spec == null ? null : Units.objection(spec, unit);
+            if (objection != null) {
+                return mistake(objection);
             }
         }
         return !order.hasResume() && !state.prepared().isEmpty()

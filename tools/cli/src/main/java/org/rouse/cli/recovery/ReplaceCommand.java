@@ -1,6 +1,8 @@
 package org.rouse.cli.recovery;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,16 @@ public final class ReplaceCommand implements Callable<Integer> {
     @Option(names = "--unit", paramLabel = "N", description = "The new unit's number. Else one more than the present.")
     private @Nullable Integer given;
 
+    // Lets a unit be shut out that a safety rule still hears, as a stolen one. It is off because the plant is then
+    // unprotected
+    // until somebody visits. No gain was measured. See journal/bug-replace-disarms-a-safety-rule-unasked.md.
+    @Option(
+            names = "--disarm",
+            split = ",",
+            paramLabel = "RULE",
+            description = "Go ahead even if this safety rule loses a unit that still works.")
+    private List<String> disarm = new ArrayList<>();
+
     @Mixin
     private WhyOption why;
 
@@ -37,7 +49,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Maintenance maintenance = why.client(cluster).maintenance();
         int unit = given != null ? given : maintenance.unit(device) + 1;
-        maintenance.replace(device, unit);
+        maintenance.replace(device, unit, disarm);
         String hardwareId = "%016x".formatted(HardwareId.of(device, unit));
         output.result(
                 Map.of("device", device, "unit", unit, "hardware_id", hardwareId),

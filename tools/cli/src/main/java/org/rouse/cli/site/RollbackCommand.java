@@ -64,6 +64,11 @@ public final class RollbackCommand implements Callable<Integer> {
                 client);
         AppliedSite applied =
                 client.rollBack(wanted, ("back to version " + wanted + " " + why).strip(), base, harm.waivers());
+        if (version == null && !applied.changed()) {
+            throw Exit.badInput(
+                    "nothing was undone, since version " + wanted
+                            + " has the files that are in force; a replaced unit never comes back, and 'rouse rollback --list' shows earlier versions");
+        }
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,
