@@ -2,11 +2,8 @@ package org.rouse.shard.control;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
@@ -16,6 +13,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.rules.matching.UsedValues;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Disabled;
@@ -28,7 +26,7 @@ final class WatchingRule extends LoggedRule {
     private static final int MOST_LEFT_LYING = 256;
 
     private final List<Effect> leftLying = new ArrayList<>();
-    private final Set<String> used = new HashSet<>();
+    private final UsedValues used;
     private Loop.Timer timer = () -> {};
     private @Nullable Long matchSinceUs;
     private @Nullable Map<String, Value> recordedWith;
@@ -37,7 +35,7 @@ final class WatchingRule extends LoggedRule {
 
     WatchingRule(LeaderContext context, Home home, long id, Rule rule) {
         super(context, home, id, rule);
-        rule.courses().forEach(course -> course.forEach(line -> used.addAll(line.variables())));
+        used = new UsedValues(rule);
     }
 
     /** A firing that waits for a tuple would go on when that comes. */
@@ -62,13 +60,14 @@ final class WatchingRule extends LoggedRule {
         }
         long nowUs = context.steadyUs();
         matchSinceUs = matchSinceUs != null ? matchSinceUs : Long.valueOf(nowUs);
-        Map<String, Value> values = new HashMap<>(match.bindings());
-        values.keySet().retainAll(used);
+        Map<String, Value> values = match.bindings();
         Disabled disabled = context.state().notes().disabled(rule.name(), nowUs);
         if (disabled != null) {
             timer = context.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
         }
-        if (values.equals(recordedWith) || !mayAct() || leftLying.size() >= MOST_LEFT_LYING) {
+        if ((recordedWith != null && used.areSame(recordedWith, values))
+                || !mayAct()
+                || leftLying.size() >= MOST_LEFT_LYING) {
             return;
         }
         long dueUs = Math.max(matchSinceUs + rule.dwell().toNanos() / 1000, restsUntilUs);

@@ -16,10 +16,12 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.rules.matching.UsedValues;
 import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.home.HomeTransaction;
@@ -39,6 +41,10 @@ import org.rouse.tuples.Value;
  */
 final class MatchTrigger extends Trigger {
     private final List<String> used;
+
+    /** Null unless the actions work something out from the variables, so that other readings can give them the same. */
+    private final @Nullable UsedValues usedValues;
+
     private final MatchTimer timer = new MatchTimer(this);
     private Map<String, Value> pinned = Map.of();
     private @Nullable HomeTransaction firing;
@@ -67,6 +73,10 @@ final class MatchTrigger extends Trigger {
                 .filter(inActions::contains)
                 .distinct()
                 .toList();
+        boolean worksOut = rule.lines().stream()
+                .anyMatch(line -> line instanceof Line.If
+                        || line.expressions().stream().anyMatch(Expression.Operation.class::isInstance));
+        usedValues = used.isEmpty() || !worksOut ? null : new UsedValues(rule);
     }
 
     @Override
@@ -107,7 +117,7 @@ final class MatchTrigger extends Trigger {
             long sinceUs = timer.sinceUs(derived, match, firing == null ? takeover : null);
             timer.mark(derived.timeline.beganUs(match), sinceUs);
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
-        } else if (!commit.getFired() || !commit.getSignature().equals(signature)) {
+        } else if (!commit.getFired() || !givesTheSame(commit, signature)) {
             // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
             if (context.steadyUs() - (changedUs != null ? changedUs : context.steadyUs()) < MatchTimeline.BLUR_US) {
                 outgrow(derived.history, commit);
@@ -160,6 +170,11 @@ final class MatchTrigger extends Trigger {
                     last.toBuilder().setFiredSteadyUs(match.beginUs()).build());
         }
         return derived.history.commitIn(match);
+    }
+
+    private boolean givesTheSame(Mark commit, TupleData signature) {
+        return commit.getSignature().equals(signature)
+                || (usedValues != null && usedValues.areSame(firedWith(commit), pinned));
     }
 
     /** Settles on the values that the actions use, and cancels a firing that has others. */
