@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.GatewayItem;
@@ -73,6 +74,27 @@ class MissedTest {
         campus.pass(2_000);
 
         assertThat(reasons(campus)).containsExactly(NOK, MISSED);
+    }
+
+    @Test
+    void anotherBuildingsEventThatExpiresWhileItIsHeldIsMissedToo() {
+        TestCampus campus = new TestCampus();
+        campus.installWith(BuildingPlan.newBuilder().addFollowedBags("a/reader"));
+        campus.installWith(
+                "b", BuildingPlan.newBuilder().addRules(CALL.replace("put a/store (?id)", "put b/lamp (\"v\", ?id)")));
+        campus.pass(1_000);
+        Disable.Builder order = Disable.newBuilder().setRule("r").setBy("ann");
+        campus.ask("b", ShardRequest.newBuilder().setDisable(order.setForMs(60_000)));
+        campus.gateway("a").mute.addAll(List.of("a/reader", "a/fan"));
+        campus.gateway("a").send("a/reader", sample(1, 1, 58_000), sample(2, 2, 0));
+        campus.pass(100);
+        campus.submit("other", "get a/reader (\"v\", 1); put a/fan (\"v\", 1)", Urgency.SAFETY);
+        campus.pass(100);
+        campus.ask("b", ShardRequest.newBuilder().setDisable(order.clearForMs()));
+        campus.pass(2_500);
+
+        assertThat(reasons(campus)).contains(MISSED);
+        assertThat(campus.alarms("b")).contains("missed r");
     }
 
     @Test

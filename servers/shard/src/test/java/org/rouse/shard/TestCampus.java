@@ -128,8 +128,14 @@ final class TestCampus implements ShardHost {
 
     /** Installs a site without rules, whose plan for {@code a} also has all of this. */
     void installWith(BuildingPlan.Builder more) {
+        installWith("a", more);
+    }
+
+    void installWith(String building, BuildingPlan.Builder more) {
         version++;
-        log("a").shard().install(plan("a").toBuilder().mergeFrom(more.build()).build());
+        log(building)
+                .shard()
+                .install(plan(building).toBuilder().mergeFrom(more.build()).build());
     }
 
     /** Installs a site without rules, in which the device has another name in its building. */

@@ -89,14 +89,15 @@ final class QueueTrigger extends Trigger {
         passedOver = null;
         if (passed != null
                 && !inputs.showAll(passed.events())
-                && passed.events().stream().noneMatch(this::hasExpired)) {
+                && passed.events().stream().noneMatch(this::mayHaveExpired)) {
             derived.history.settle(Math.max(passed.beginUs(), derived.timeline.horizonUs()));
         }
     }
 
-    private boolean hasExpired(Effect.Take event) {
-        return context.plan().devices().containsKey(event.bag())
-                && context.state().device(event.bag()).lastExpired()
+    /** The copy of another building's bag does not say why an event went. */
+    private boolean mayHaveExpired(Effect.Take event) {
+        return !context.plan().devices().containsKey(event.bag())
+                || context.state().device(event.bag()).lastExpired()
                         == event.entry().id();
     }
 
