@@ -20,6 +20,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.rules.Names;
+import org.rouse.rules.Severity;
 import org.rouse.rules.TreeScope;
 
 /**
@@ -32,9 +33,6 @@ final class ScopeFilter {
     private static final String MASK = "(out of scope)";
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{Nd}\\p{Cf}_.:/-]++");
     private static final Pattern STOPS = Pattern.compile("(?<![.:/])[.:/]++$");
-
-    /** Each of these stands for the alarms of a whole building or cell, so a zone that could not see it would seem to be well. */
-    private static final Set<String> WIDE_KINDS = Set.of("halted", "paused", "unserved", "radio", "unheard");
 
     private final TreeScope scope;
     private final String holder;
@@ -225,7 +223,7 @@ final class ScopeFilter {
     }
 
     private Optional<Alarm> alarm(String building, Alarm alarm) {
-        boolean isWide = WIDE_KINDS.contains(alarm.getKind()) && scope.overlaps(building);
+        boolean isWide = Severity.standsForOthers(alarm.getKind()) && scope.overlaps(building);
         if (!isWide
                 && !scope.covers(building)
                 && places(alarm.getSubject(), alarm.getText()).stream().noneMatch(scope::covers)) {

@@ -263,6 +263,7 @@ final class Views {
                 "severity",
                 alarm.getSeverity().isEmpty() ? Severity.usual(alarm.getKind()).toString() : alarm.getSeverity());
         JsonWriter.textOrNull(json, "route", alarm.getRoute());
+        JsonWriter.strings(json, "also_routes", alarm.getAlsoRoutesList());
         JsonWriter.textOrNull(json, "escalated_to", alarm.getEscalatedTo());
         JsonWriter.textOrNull(json, "latest_text", alarm.getLatestText());
         time(json, "raised_at", alarm.getRaisedUs());

@@ -91,7 +91,7 @@ final class SteadyClock {
         TookOver.Builder fact = TookOver.newBuilder().setAfterOutage(!keptUp);
         long missedUs = (loop.wallUs() - lastEntryWallUs) - (nowUs() - lastEntryUs);
         return !keptUp && clusterVersion >= 5 && missedUs > -DATES_AGREE_WITHIN_US
-                ? fact.setOutageByDateUs(Math.max(0, missedUs))
+                ? fact.setOutageByDateUs(Math.max(0, missedUs)).setOutageAtSteadyUs(lastEntryUs)
                 : fact;
     }
 }

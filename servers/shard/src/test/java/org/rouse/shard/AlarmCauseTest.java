@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Shelve;
@@ -101,6 +102,23 @@ class AlarmCauseTest {
         campus.pass(5_000);
 
         assertThat(shown()).containsExactly("1 too hot in lab");
+    }
+
+    @Test
+    void aCellsAlarmAlsoGoesToTheRoutesOfTheAlarmsThatItStandsFor() {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder();
+        plan.addAlarmPoliciesBuilder().setAlarm("silent").setPlace("a/co2").setRoute("pharmacy");
+        plan.addAlarmPoliciesBuilder().setAlarm("*").setPlace("a/fan").setRoute("theatres");
+        plan.addAlarmPoliciesBuilder().setAlarm("*").setPlace("b").setRoute("elsewhere");
+        plan.addAlarmPoliciesBuilder().setAlarm("*").setPlace("*").setRoute("facilities");
+        campus.installWith(plan);
+        campus.cutOff.add("a/gw");
+        campus.pass(20_000);
+
+        assertThat(campus.status("a").getAlarmsList()).singleElement().satisfies(alarm -> {
+            assertThat(alarm.getRoute()).isEqualTo("facilities");
+            assertThat(alarm.getAlsoRoutesList()).containsExactly("pharmacy", "theatres");
+        });
     }
 
     private void install(String rule) {

@@ -30,7 +30,8 @@ public record OpenAlarm(
         @Nullable String escalatedTo,
         @Nullable String latestText,
         @Nullable String raisedAt,
-        Status.@Nullable Shelving shelved) {
+        Status.@Nullable Shelving shelved,
+        List<String> alsoRoutes) {
     public static final String LEADERLESS = "leaderless";
     public static final String OUT_OF_REACH = "out-of-reach";
 
@@ -76,7 +77,8 @@ public record OpenAlarm(
                 null,
                 null,
                 null,
-                null);
+                null,
+                List.of());
     }
 
     /** By what makes an alarm the same one at a later look. A cell that spans buildings has one in each, with that building's route. */
@@ -122,7 +124,8 @@ public record OpenAlarm(
                         alarm.escalatedTo(),
                         alarm.latestText(),
                         alarm.raisedAt(),
-                        alarm.shelved()));
+                        alarm.shelved(),
+                        alarm.alsoRoutes()));
     }
 
     /** {@code active}, {@code acknowledged}, {@code returned} or {@code shelved}. */
@@ -133,7 +136,10 @@ public record OpenAlarm(
 
     /** One that has no route stands for alarms that cannot be seen, and so takes them all. */
     public boolean takes(String wanted) {
-        return route == null || route.equalsIgnoreCase(wanted) || wanted.equalsIgnoreCase(escalatedTo);
+        return route == null
+                || route.equalsIgnoreCase(wanted)
+                || wanted.equalsIgnoreCase(escalatedTo)
+                || alsoRoutes.stream().anyMatch(wanted::equalsIgnoreCase);
     }
 
     /** The text, and what has become of the alarm, for a person to read. */

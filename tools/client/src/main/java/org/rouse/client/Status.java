@@ -156,6 +156,7 @@ public record Status(
      * @param escalatedTo the route that it has also gone to, since nobody acknowledged it in time
      * @param latestText what its rule last gave in the same match, if that is another text
      * @param raisedAt when its cause last began
+     * @param alsoRoutes of one about a whole cell or building, the other routes of its devices' alarms
      */
     public record Alarm(
             String kind,
@@ -175,5 +176,6 @@ public record Status(
             @Nullable String escalatedTo,
             @Nullable String latestText,
             @Nullable String raisedAt,
-            @Nullable Shelving shelved) {}
+            @Nullable Shelving shelved,
+            List<String> alsoRoutes) {}
 }

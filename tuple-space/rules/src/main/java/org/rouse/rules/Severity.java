@@ -16,6 +16,7 @@ public enum Severity {
             "backup crowded discarded fault handover hold-ended kept mismatch orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),
     LOW("battery disabled disk-low expiring history-full low-battery mixed-releases out-of-service settings");
 
+    private static final Set<String> WIDE_KINDS = Set.of("halted", "paused", "unserved", "radio", "unheard");
     private static final Map<String, Severity> USUAL = new TreeMap<>();
 
     static {
@@ -33,6 +34,11 @@ public enum Severity {
     /** Of a kind of alarm for which the site says nothing. */
     public static Severity usual(String kind) {
         return USUAL.getOrDefault(kind, MEDIUM);
+    }
+
+    /** Whether an alarm of this kind is about a whole building or cell, whose devices raise none of their own meanwhile. */
+    public static boolean standsForOthers(String kind) {
+        return WIDE_KINDS.contains(kind);
     }
 
     public static Set<String> kindsOfAlarm() {

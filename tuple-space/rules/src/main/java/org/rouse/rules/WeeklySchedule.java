@@ -1,13 +1,17 @@
 package org.rouse.rules;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +118,29 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
                 change.isOverlap()
                         ? isOn(change.getDateTimeBefore().minusMinutes(1), tuples)
                         : isOn(local, tuples) || isInALostSpan(local.minus(change.getDuration()), change, tuples));
+    }
+
+    /** The times after one and up to another at which its value changes, in their order. */
+    public Stream<ZonedDateTime> turns(List<Tuple> tuples, ZonedDateTime after, ZonedDateTime until) {
+        ZoneId zone = after.getZone();
+        TreeSet<Instant> edges = new TreeSet<>();
+        after.toLocalDate()
+                .minusDays(1)
+                .datesUntil(until.toLocalDate().plusDays(1))
+                .forEach(date -> {
+                    BitSet minutes = minutesOf(date, tuples);
+                    for (int edge = minutes.nextSetBit(0);
+                            edge >= 0;
+                            edge = minutes.get(edge) ? minutes.nextClearBit(edge) : minutes.nextSetBit(edge)) {
+                        LocalDateTime local = date.atStartOfDay().plusMinutes(edge);
+                        edges.add(local.atZone(zone).toInstant());
+                        Stream.ofNullable(zone.getRules().getTransition(local))
+                                .forEach(change -> edges.add(change.getInstant()));
+                    }
+                });
+        return edges.subSet(after.toInstant(), false, until.toInstant(), true).stream()
+                .map(edge -> edge.atZone(zone))
+                .filter(time -> !Objects.equals(valueAt(tuples, time), valueAt(tuples, time.minusMinutes(1))));
     }
 
     /** Whether the minute is of a span that the start of summer time leaves out altogether. */

@@ -90,7 +90,7 @@ final class DeviceAlarms {
     }
 
     Alarm alarm(String kind, String subject, String text, long sinceSteadyUs) {
-        return alarmSince(kind, subject, text, context.wallUs(sinceSteadyUs));
+        return alarmSince(kind, subject, text, context.dateUs(sinceSteadyUs));
     }
 
     static Alarm alarmSince(String kind, String subject, String text, long sinceWallUs) {

@@ -67,6 +67,7 @@ final class LoggedAlarms {
     private final Supplier<Predicate<Alarm>> lastingCauses;
     private final long tookOverUs;
     private final AlarmTimers timers;
+    private final WideRoutes wideRoutes = new WideRoutes();
     private final Set<Long> unnoticed = new HashSet<>();
     private Set<Long> hidden = Set.of();
     private long lookedUs;
@@ -90,7 +91,7 @@ final class LoggedAlarms {
         context.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
                 .forEach(alarm -> unnoticed.add(alarm.getConditionId()));
-        committed = listing(context);
+        committed = listing();
         proposed = committed;
     }
 
@@ -148,7 +149,7 @@ final class LoggedAlarms {
                 .map(alarm -> ended.contains(alarm.getId())
                         ? alarm.toBuilder().setCauseEnded(true).build()
                         : alarm);
-        return Stream.concat(conditions.get().stream().map(alarm -> described(context, alarm)), raised)
+        return Stream.concat(conditions.get().stream().map(this::described), raised)
                 .toList();
     }
 
@@ -280,7 +281,7 @@ final class LoggedAlarms {
 
     private void showOnceCommitted() {
         if (changes(context) != proposed.changes) {
-            Listing next = listing(context);
+            Listing next = listing();
             proposed = next;
             context.log().afterCommit(() -> committed = next);
         }
@@ -292,14 +293,14 @@ final class LoggedAlarms {
                 + context.plan().source().getVersion();
     }
 
-    private static Listing listing(LeaderContext context) {
+    private Listing listing() {
         List<Alarm> alarms = new ArrayList<>(context.state().conditions().all());
         for (Alarm alarm : context.state().alarms().all()) {
             boolean isOfAnEarlierVersion = !alarm.getCauseEnded() && !RaisedAlarms.lasts(alarm);
             alarms.add(
                     isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm);
         }
-        alarms.replaceAll(alarm -> described(context, alarm));
+        alarms.replaceAll(this::described);
         return new Listing(
                 changes(context),
                 alarms,
@@ -308,8 +309,9 @@ final class LoggedAlarms {
                         .toList());
     }
 
-    private static Alarm described(LeaderContext context, Alarm alarm) {
+    private Alarm described(Alarm alarm) {
         Alarm.Builder described = AlarmPolicies.described(alarm, context.state());
+        described.addAllAlsoRoutes(wideRoutes.of(described, context.plan()));
         return (described.hasShelved() ? described.setShelved(dated(context, described.getShelved())) : described)
                 .build();
     }

@@ -20,6 +20,7 @@ import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.SetOff;
+import org.rouse.shard.state.ClockFacts;
 import org.rouse.shard.state.ShardBags;
 
 /**
@@ -203,6 +204,9 @@ public final class BagFeeds {
                             .filter(change -> change.getBag().equals(setOff.getBag()))
                             .forEach(change -> firings.setOffByFeed(change, setOff));
                 }
+                fact.getChangesList().stream()
+                        .filter(change -> change.getGapPoint().equals(ClockFacts.SKIPPED_SPAN))
+                        .forEach(change -> firings.skippedASpan(change.getBag()));
                 record(fact, feed.getSentSteadyUs());
             }
         }

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.rouse.tuples.Tuple;
 /**
  * Keeps the bag {@code clock} at the site's local time.
  *
- * <p>When it finds itself more than a minute behind, it first shows each passed minute that some rule would have noticed.
+ * <p>When it finds itself more than a minute behind, it first shows each passed minute that some rule would have noticed, or at which a schedule turned.
  * After an outage it goes straight on, so those matches are recorded as {@code missed}: a door must not open at nine because
  * it was due to at six. A minute that summer time has just left out is as good as now, so there it waits for the firings.
  */
@@ -80,25 +81,34 @@ public final class ClockBag {
         }
         if (now != minute) {
             minute = now;
-            listPassed(shown, time);
+            firings.spans.bags().forEach(firings::bagChanged);
+            listPassed(shown, Instant.ofEpochSecond(now * 60).atZone(zone));
         }
         while (shown == null || !waitsAt(shown, zone)) {
             shown = passed.pollFirst();
             if (shown == null) {
                 stoppedUs = null;
-                show(time, context.steadyUs());
+                show(time, LocalDateTime.MAX, context.steadyUs());
                 return;
             }
             stoppedUs = context.steadyUs();
             show(
                     shown,
+                    shown,
                     context.steadyUs() - Math.max(0, sinceUs(shown.atZone(zone).toInstant())));
         }
     }
 
-    private void listPassed(@Nullable LocalDateTime shown, LocalDateTime time) {
+    private void listPassed(@Nullable LocalDateTime shown, ZonedDateTime now) {
+        LocalDateTime time = now.toLocalDateTime();
         passed.clear();
         long minutes = shown == null ? 0 : Math.min(ChronoUnit.MINUTES.between(shown, time), LONGEST_CATCH_UP_MINUTES);
+        ZonedDateTime stopped = time.minusMinutes(minutes).atZone(now.getZone());
+        if (minutes > 1 && stopped.isBefore(now.minusMinutes(1))) {
+            tellFollowers(firings.spans.list(stopped, now, MOST_TURNS_A_SCHEDULE));
+            passed.addAll(firings.spans.times());
+            passed.tailSet(time, true).clear();
+        }
         if (minutes > 1 && !firings.schedules().isEmpty()) {
             LocalDateTime from = time.minusMinutes(minutes);
             List<List<Tuple>> faces = new ArrayList<>();
@@ -106,6 +116,14 @@ public final class ClockBag {
                 faces.add(ClockFace.at(from.plusMinutes(index)));
             }
             firings.schedules().forEach(schedule -> passed.addAll(schedule.turns(from, faces, MOST_TURNS_A_SCHEDULE)));
+        }
+    }
+
+    private void tellFollowers(List<String> skipping) {
+        List<String> followed =
+                skipping.stream().filter(context.plan().exported()::contains).toList();
+        if (!followed.isEmpty() && context.clusterVersion() >= 5) {
+            context.log().record(Fact.newBuilder().setTicked(Ticked.newBuilder().addAllSkippedSpans(followed)));
         }
     }
 
@@ -119,7 +137,7 @@ public final class ClockBag {
                 && firings.owesDailyFiringSince(stoppedUs);
     }
 
-    private void show(LocalDateTime time, long happenedUs) {
+    private void show(LocalDateTime time, LocalDateTime spansUpTo, long happenedUs) {
         List<Tuple> shown = tuples(context.state());
         Ticked.Builder ticked = Ticked.newBuilder();
         for (Tuple tuple : ClockFace.at(time)) {
@@ -129,6 +147,7 @@ public final class ClockBag {
             }
         }
         context.log().recordAsOf(happenedUs, Fact.newBuilder().setTicked(ticked));
+        firings.spans.showUpTo(spansUpTo).forEach(bag -> firings.bagChanged(bag, happenedUs));
         context.agenda().matchNow();
     }
 

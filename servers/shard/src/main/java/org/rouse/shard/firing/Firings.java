@@ -59,6 +59,7 @@ public final class Firings {
     final RandomGenerator random;
     final FailureLog failures;
     final UnloggedBags unlogged;
+    final PassedSpans spans;
     final Watermarks watermarks;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final BagMap<List<Trigger>> watching = new BagMap<>();
@@ -87,6 +88,7 @@ public final class Firings {
         this.home = home;
         this.random = random;
         failures = new FailureLog(context, home);
+        spans = new PassedSpans(context);
         unlogged = new UnloggedBags(
                 context,
                 (bag, changedUs) -> {
@@ -202,6 +204,7 @@ public final class Firings {
     }
 
     public void bagChanged(String bag) {
+        spans.forget(bag);
         bagChanged(bag, context.log().asOfUs());
         List<Trigger> lesser = commanding.get(bag);
         if (lesser != null && context.plan().devices().containsKey(bag)) {
@@ -214,7 +217,7 @@ public final class Firings {
         }
     }
 
-    private void bagChanged(String bag, @Nullable Long changedUs) {
+    void bagChanged(String bag, @Nullable Long changedUs) {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
             trigger.changedUs = changedUs;
@@ -317,6 +320,13 @@ public final class Firings {
                 failures.mayHaveMissed(trigger.rule, "it fell too far behind the changes in " + building, lost, true);
             }
         }
+    }
+
+    /** Another building's schedule has turned and turned back, and its bag never showed that. */
+    void skippedASpan(String schedule) {
+        String why = "a span of " + schedule + " passed while its building was down or paused, or its clock was set on";
+        watching.getOrDefault(schedule, List.of())
+                .forEach(trigger -> failures.mayHaveMissed(trigger.rule, why, List.of(schedule), true));
     }
 
     /** The rules that read this bag of another building stand still, since there is no room for its copy. */

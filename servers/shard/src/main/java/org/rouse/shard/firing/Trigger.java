@@ -252,7 +252,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         if (owed != null) {
             owed.watch(this::holdup);
         }
-        if (context.isPaused() || inputs.awaitAJoin()) {
+        if (context.isPaused() || inputs.awaitAJoin() || firings.spans.coverAnyOf(watched)) {
             return false;
         }
         Disabled disabled = disabled();

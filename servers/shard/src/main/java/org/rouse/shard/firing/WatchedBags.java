@@ -86,7 +86,7 @@ final class WatchedBags {
     }
 
     private Bags withSuperseded(List<? extends Effect> takes) {
-        Bags heard = lastHeard();
+        Bags heard = trigger.firings.spans.over(lastHeard());
         List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);
         return effects.isEmpty()

@@ -40,7 +40,7 @@ public final class HoldRows {
             if (device.keeps(hold, context.steadyUs())) {
                 rows.add(row(bag, hold.getOp())
                         .setInForce(points.add(ActuatorHolds.point(hold)))
-                        .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : context.wallUs(hold.getSinceSteadyUs()))
+                        .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : context.dateUs(hold.getSinceSteadyUs()))
                         .setUntilUs(
                                 ActuatorHolds.isTimed(hold)
                                         ? context.wallUs(ActuatorHolds.endsUs(hold, context.steadyUs()))

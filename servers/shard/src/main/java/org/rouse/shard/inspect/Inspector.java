@@ -165,7 +165,7 @@ public final class Inspector {
                 .setHealth(health(device))
                 .setNeverJoined(state.incarnation() == 0)
                 .addAllTuples(newest(context.state().shardBags().entries(name)))
-                .setSampledUs(state.loggedSample() == 0 ? 0 : context.wallUs(state.sampledUs()))
+                .setSampledUs(state.loggedSample() == 0 ? 0 : context.sampledWallUs(state))
                 .setLocks(participant.holders(name).size())
                 .setPending(state.pending().size())
                 .addAllOutputs(HoldRows.outputs(context, name, holds))
@@ -286,7 +286,7 @@ public final class Inspector {
                 .setBag(part.getBag())
                 .setTxn(Protos.text(part.getStage().getTxn()))
                 .setState("waiting")
-                .setSinceUs(context.wallUs(part.getSinceSteadyUs()))
+                .setSinceUs(context.dateUs(part.getSinceSteadyUs()))
                 .build();
     }
 
@@ -295,7 +295,7 @@ public final class Inspector {
                 .setBag(device)
                 .setTxn(Protos.text(part.getTxn()))
                 .setState(context.steadyUs() > PendingParts.dueUs(context, device, part) ? "overdue" : "pending")
-                .setSinceUs(context.wallUs(part.getSinceSteadyUs()))
+                .setSinceUs(context.dateUs(part.getSinceSteadyUs()))
                 .build();
     }
 

@@ -93,7 +93,7 @@ final class PointTree {
         DeviceState state = context.state().device(device.getName());
         // A reading can wait at its gateway while other frames pass, so only a logged sample vouches for a sensor.
         long asOfUs = Math.max(
-                state.loggedSample() == 0 ? 0 : context.wallUs(state.sampledUs()),
+                state.loggedSample() == 0 ? 0 : context.sampledWallUs(state),
                 point.getRole() == PointSpec.Role.SENSOR || state.heardUs() == 0 ? 0 : context.wallUs(state.heardUs()));
         PointStateRow.Builder row = PointStateRow.newBuilder()
                 .setDevice(device.getName())

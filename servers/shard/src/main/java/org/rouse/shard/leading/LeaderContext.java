@@ -12,6 +12,7 @@ import org.rouse.platform.Loop;
 import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HeapLimits;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.Plan;
@@ -142,6 +143,16 @@ public final class LeaderContext {
     /** What the wall clock showed, or will show, at a time of the steady clock. */
     public long wallUs(long steadyUs) {
         return loop.wallUs() - (steadyUs() - steadyUs);
+    }
+
+    /** The same for a time in the log, which may be from before an outage. */
+    public long dateUs(long loggedSteadyUs) {
+        return wallUs(loggedSteadyUs) - state.outages().missedSinceUs(loggedSteadyUs);
+    }
+
+    /** When the device's newest sample was taken. One that came after the last outage was dated from the present, however old it was. */
+    public long sampledWallUs(DeviceState device) {
+        return device.isSampledBeforeAnOutage() ? dateUs(device.sampledUs()) : wallUs(device.sampledUs());
     }
 
     /** What is committed, and what this leader has proposed since. */

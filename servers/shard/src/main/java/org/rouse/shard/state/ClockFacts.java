@@ -15,6 +15,7 @@ import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Ticked;
@@ -25,6 +26,9 @@ import org.rouse.tuples.Tuple;
 public final class ClockFacts {
     /** Summer time, or a correction, sets the clocks back by less than this. */
     public static final int LONGEST_REPEAT_MINUTES = 180;
+
+    /** The gap's point in a change that only tells followers that a schedule's bag never showed a span. */
+    public static final String SKIPPED_SPAN = "skipped span";
 
     private ClockFacts() {}
 
@@ -56,6 +60,9 @@ public final class ClockFacts {
 
     /** A longer step back is another day for all rules alike, or one would fire again and the one that undoes it would not. */
     static void tick(ShardState state, Ticked ticked) {
+        ticked.getSkippedSpansList()
+                .forEach(bag ->
+                        state.shardBags.feed().add(bag, BagChange.newBuilder().setGapPoint(SKIPPED_SPAN)));
         long before = shownMinute(state);
         ticked.getTuplesList().forEach(tuple -> state.shardBags.replace(Names.CLOCK, Protos.entry(tuple)));
         if (state.factVersion < 3) {

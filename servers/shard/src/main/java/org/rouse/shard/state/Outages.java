@@ -26,6 +26,7 @@ final class Outages {
             state.excursions.noteOutage(missed);
             state.shelvedAlarms.noteOutage(missed);
             state.notes.noteOutage(missed);
+            state.outages.add(tookOver);
         }
     }
 

@@ -61,6 +61,7 @@ public final class ShardState {
     final RaisedAlarms alarms = new RaisedAlarms();
     final OpenConditions conditions = new OpenConditions();
     final Excursions excursions = new Excursions();
+    final PastOutages outages = new PastOutages();
     final ShelvedAlarms shelvedAlarms = new ShelvedAlarms();
     final OperatorNotes notes = new OperatorNotes();
     final StagedParts staged = new StagedParts(this);
@@ -301,6 +302,10 @@ public final class ShardState {
 
     public OpenConditions conditions() {
         return conditions;
+    }
+
+    public PastOutages outages() {
+        return outages;
     }
 
     public Excursions excursions() {

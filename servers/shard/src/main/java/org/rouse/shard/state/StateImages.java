@@ -57,6 +57,7 @@ public final class StateImages {
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.conditions.writeTo(image);
+        image.addAllOutages(state.outages.all);
         image.addAllExcursions(state.excursions.all()).addAllShelvings(state.shelvedAlarms.all());
         state.unapplied.writeTo(image);
         if (!state.highest.equals(Counters.getDefaultInstance())) {
@@ -95,6 +96,7 @@ public final class StateImages {
         state.alarms.readFrom(image);
         state.conditions.readFrom(image);
         state.excursions.readFrom(image);
+        state.outages.all.addAll(image.getOutagesList());
         image.getShelvingsList().forEach(state.shelvedAlarms::follow);
         state.unapplied.readFrom(image);
         state.highest = image.getHighest();

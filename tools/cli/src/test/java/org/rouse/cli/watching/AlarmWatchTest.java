@@ -78,7 +78,8 @@ class AlarmWatchTest {
                         null,
                         null,
                         null,
-                        null))
+                        null,
+                        List.of()))
                 .toList();
         return new Status.Building(
                 name, null, false, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,

@@ -165,7 +165,8 @@ class WebhookTest {
                             null,
                             null,
                             null,
-                            null)));
+                            null,
+                            List.of())));
         }
         assertThat(bodies)
                 .hasSize(2)
@@ -333,7 +334,8 @@ class WebhookTest {
                 escalatedTo,
                 null,
                 raisedAt,
-                shelved);
+                shelved,
+                List.of());
     }
 
     private Webhook webhook(Duration patience) {
