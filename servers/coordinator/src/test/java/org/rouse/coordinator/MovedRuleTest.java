@@ -3,13 +3,17 @@ package org.rouse.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.site.SiteFiles;
 
 /** The rule runs in b1, and in b2 while that is kept at another site. */
 class MovedRuleTest {
     private static final String RULE =
             "bag b2/mode holds (1)\nrule r; %s; rd clock (%s); do; put b1/notes (%s); rd b2/mode (1); end";
+    private static final List<String> NORTH =
+            IntStream.rangeClosed(4, 6).mapToObj(TestCluster::name).toList();
     private static final String ALWAYS = "\"year\", > 1900";
 
     @Test
@@ -36,6 +40,47 @@ class MovedRuleTest {
         assertThat(operator.notes(1, "b1")).isZero();
         operator.waitS(35);
         assertThat(operator.notes(1, "b1")).isEqualTo(1);
+    }
+
+    @Test
+    void aMatchThatFallsDueWhileTheOldHomeHasYetToInstallTheEditFiresOnce() {
+        SiteFiles site = Sites.of(2, RULE.formatted("when for 20s", ALWAYS, 1));
+
+        for (int earlyMs = 0; earlyMs <= 500; earlyMs += 50) {
+            TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(Sites.of(2, ""), "b2,north,"));
+            operator.apply(1, Sites.kept(site, "b2,north,"));
+            operator.waitS(20 - earlyMs / 1000.0);
+            operator.cluster.delayUs = (from, mailbox) -> NORTH.contains(from) ? 100_000 : 0;
+
+            operator.apply(1, site);
+
+            operator.cluster.delayUs = (from, mailbox) -> 0;
+            operator.waitS(20);
+            assertThat(operator.notes(1, "b1")).as("%d ms early", earlyMs).isEqualTo(1);
+        }
+    }
+
+    @Test
+    @KnownBug(name = "slow-move-fires-in-both-homes", failsWith = "firings of one match")
+    void aMatchThatFallsDueWhileTheOldHomeIsCutOffInTheMiddleOfTheEditFiresOnce() {
+        SiteFiles site = Sites.of(2, RULE.formatted("when for 20s", ALWAYS, 1));
+        for (int cutMs = 50; cutMs <= 500; cutMs += 100) {
+            TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
+            operator.waitS(5);
+            operator.cluster.delayUs = (from, mailbox) -> NORTH.contains(from) ? 100_000 : 0;
+
+            var unused = operator.cluster.node(1).apply(site, "ann", "a move");
+            operator.waitS(cutMs / 1000.0);
+            operator.cluster.linesDown.add("north");
+            operator.cluster.delayUs = (from, mailbox) -> 0;
+            operator.waitS(30);
+            operator.cluster.linesDown.clear();
+            operator.waitS(30);
+
+            assertThat(operator.notes(1, "b1"))
+                    .as("firings of one match, cut after %d ms", cutMs)
+                    .isEqualTo(1);
+        }
     }
 
     @Test

@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.RuleProgress;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
@@ -196,6 +197,15 @@ public final class Firings {
                     .add(trigger);
         }
         review(trigger);
+    }
+
+    /** Keeps the rule from firing until an edit has moved it, or has plainly been lost, and says how far it has come. */
+    public RuleProgress handOver(long rule) {
+        Trigger trigger = triggers.get(rule);
+        if (trigger != null) {
+            trigger.handOver(MovingRules.LONGEST_HANDOVER_US);
+        }
+        return MovingRules.progressOf(context, rule);
     }
 
     /** Some rules may no longer be disabled. */

@@ -9,9 +9,12 @@ import org.rouse.shard.state.ShardState;
 
 /** Reads a rule's match, timer and rest in the home that it leaves, and logs them in its next. */
 public final class MovingRules {
+    /** An edit that is lost delays a firing by this much, and a slower one lets the old home fire again. */
+    static final long LONGEST_HANDOVER_US = 10_000_000;
+
     private MovingRules() {}
 
-    public static RuleProgress progressOf(LeaderContext context, long rule) {
+    static RuleProgress progressOf(LeaderContext context, long rule) {
         RuleProgress.Builder progress = RuleProgress.newBuilder().setRule(rule);
         Mark mark = context.state().mark(rule);
         if (mark != null) {

@@ -100,6 +100,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private Loop.@Nullable Timer enabling;
 
     private boolean retired;
+    private long handedOverUntilUs = Long.MIN_VALUE;
     private boolean awaitsARestore;
 
     Trigger(Firings firings, long id, Rule rule) {
@@ -243,6 +244,13 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         return ErrorSource.rule(rule.name(), id);
     }
 
+    /** Another shard is about to run the rule, and will not hear of any later firing here. */
+    final void handOver(long forUs) {
+        handedOverUntilUs = context.steadyUs() + forUs;
+        cancel("an edit is moving the rule to another building");
+        context.agenda().after(forUs, () -> firings.review(this));
+    }
+
     final boolean isRetired() {
         return retired;
     }
@@ -252,7 +260,10 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         if (owed != null) {
             owed.watch(this::holdup);
         }
-        if (context.isPaused() || inputs.awaitAJoin() || firings.spans.coverAnyOf(watched)) {
+        if (context.isPaused()
+                || context.steadyUs() < handedOverUntilUs
+                || inputs.awaitAJoin()
+                || firings.spans.coverAnyOf(watched)) {
             return false;
         }
         Disabled disabled = disabled();
