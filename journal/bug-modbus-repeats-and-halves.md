@@ -8,4 +8,4 @@
 
 **Still open.** Not repeating the write would lose a committed command whenever the gateway died just before sending it. Two words cannot be changed at once, and the other order gives 4.464. [A half that stays](bug-modbus-half-written-value-stays.md) is mended.
 
-**Test.** Two tests of `OpenModbusBugsTest` are expected to fail.
+**Test.** Two tests of `ModbusLimitsTest` are expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The edit is a removal and an addition, and a new device is written its `initial` values.
 
-**Still open.** No fix has been tried. [BACnet equipment](bug-bacnet-rename-leaves-an-override.md) is recognised by its outputs, unless the same edit changes those, its gateway or its building. A drive could be recognised by its host, unit and registers in the same way.
+**Fix.** A new name with the host, unit and registers of a device that leaves the site is a rename, as [for BACnet](bug-bacnet-rename-leaves-an-override.md).
 
-**Test.** `OpenModbusBugsTest.aFanThatIsRenamedWithoutAHardwareIdRunsOn` is expected to fail.
+**Still open.** An edit that also changes the registers or objects, the gateway or the building makes a new device. No fix for that has been tried.
+
+**Test.** `ModbusLimitsTest.aFanThatIsRenamedWithoutAHardwareIdRunsOn`. `aFanThatIsRenamedIntoAnotherBuildingRunsOn` is expected to fail.

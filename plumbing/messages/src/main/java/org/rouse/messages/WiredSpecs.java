@@ -3,9 +3,12 @@ package org.rouse.messages;
 import com.google.protobuf.Message;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.messages.proto.BacnetObjectSpec;
 import org.rouse.messages.proto.BacnetSpec;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.DeviceSpecOrBuilder;
+import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.MqttFieldSpec;
 import org.rouse.messages.proto.MqttSpec;
 
@@ -29,14 +32,21 @@ public final class WiredSpecs {
                 .anyMatch(object -> object.getCommandable() && object.getPoint().equals(point));
     }
 
-    /** One object of one BACnet controller. */
-    public record ControllerObject(int controller, int type, int instance) {}
+    /** One object of a BACnet controller, or one register of a Modbus unit. */
+    public record Place(String equipment, int type, int number) {}
 
-    /** Those in which the device has slots. No two devices of a site share one. */
-    public static Set<ControllerObject> commandedObjects(BacnetSpec spec) {
-        return spec.getObjectsList().stream()
-                .filter(BacnetObjectSpec::getCommandable)
-                .map(object -> new ControllerObject(spec.getDevice(), object.getType(), object.getInstance()))
+    /** What wired equipment is known by under any name: the objects in which it has slots, or its registers. */
+    public static Set<Place> places(DeviceSpecOrBuilder device) {
+        BacnetSpec bacnet = device.getBacnet();
+        ModbusSpec modbus = device.getModbus();
+        String unit = modbus.getHost() + ":" + modbus.getPort() + " " + modbus.getUnit();
+        return Stream.concat(
+                        bacnet.getObjectsList().stream()
+                                .filter(BacnetObjectSpec::getCommandable)
+                                .map(object -> new Place(
+                                        Integer.toString(bacnet.getDevice()), object.getType(), object.getInstance())),
+                        modbus.getRegistersList().stream()
+                                .map(register -> new Place(unit, register.getTableValue(), register.getAddress())))
                 .collect(Collectors.toSet());
     }
 

@@ -21,6 +21,7 @@ import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Names;
 import org.rouse.site.Site;
@@ -42,7 +43,10 @@ final class AddressBook {
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
-    private final Map<Set<WiredSpecs.ControllerObject>, DeviceSpec> leftOutputs = new HashMap<>();
+    private final Map<Set<WiredSpecs.Place>, DeviceSpec> leftOutputs = new HashMap<>();
+    /** The first new name for each, since several devices may read the same registers. */
+    private final Map<Set<WiredSpecs.Place>, String> newNames = new HashMap<>();
+
     private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
     private final Set<Long> departed = new HashSet<>();
@@ -170,16 +174,22 @@ final class AddressBook {
     @Nullable
     DeviceSpec earlier(DeviceSpecOrBuilder device) {
         DeviceSpec same = knownHardware.get(Units.hardwareId(device));
-        return same != null || !device.hasBacnet() || known.containsKey(device.getName())
-                ? same
-                : leftOutputs.get(WiredSpecs.commandedObjects(device.getBacnet()));
+        if (same != null || leftOutputs.isEmpty() || known.containsKey(device.getName())) {
+            return same;
+        }
+        Set<WiredSpecs.Place> places = WiredSpecs.places(device);
+        return newNames.computeIfAbsent(places, first -> device.getName()).equals(device.getName())
+                ? leftOutputs.get(places)
+                : null;
     }
 
-    /** BACnet equipment is known by its outputs, so a new name for those of a device that leaves the site is a rename. */
+    /** Wired equipment with outputs is known by its places, so a new name for those of a device that leaves the site is a rename. */
     void offerOutputsOfLeavers(Site site) {
         known.values().stream()
-                .filter(spec -> spec.hasBacnet() && site.device(spec.getName()) == null)
-                .forEach(spec -> leftOutputs.put(WiredSpecs.commandedObjects(spec.getBacnet()), spec));
+                .filter(spec -> site.device(spec.getName()) == null)
+                .filter(spec ->
+                        spec.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR))
+                .forEach(spec -> leftOutputs.put(WiredSpecs.places(spec), spec));
         leftOutputs.remove(Set.of());
         if (!leftOutputs.isEmpty()) {
             Set<Long> claimed = site.devices().stream().map(this::idOf).collect(Collectors.toSet());

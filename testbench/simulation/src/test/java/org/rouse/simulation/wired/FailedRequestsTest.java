@@ -93,7 +93,7 @@ class FailedRequestsTest {
                 ail(fan, failure, request, 1);
                 fan.pass(12);
             }
-            assertThat(fan.tuplesIn("b/cold")).as("firings after %s", failure).isOne();
+            assertThat(fan.tuplesIn("b/cold")).as("firings after %s", failure).hasSize(1);
         }
     }
 
@@ -104,11 +104,12 @@ class FailedRequestsTest {
         for (int request = 1; request <= 9; request++) {
             for (int count = 2; count <= 12; count++) {
                 fan.duringRequests(request, count, () -> breakProbe(fan, true), () -> breakProbe(fan, false));
-                fan.pass(12);
+                for (int look = 0; look < 60; look++) {
+                    fan.clock.advance(200_000);
+                    assertThat(fan.tuplesIn("b/fan")).doesNotContain("(\"temp\", -40)");
+                }
             }
         }
-
-        assertThat(fan.tuplesIn("b/cold")).isZero();
     }
 
     private static void failEachRequest(

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.link.BacnetAddress;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
@@ -205,14 +206,13 @@ final class FanOnTrial<E> {
                 .getState();
     }
 
-    int tuplesIn(String bag) {
-        return ask(ShardRequest.newBuilder()
-                        .setRead(ReadBag.newBuilder().setBag(bag).setLimit(100)))
-                .getContents()
-                .getBagsList()
-                .stream()
-                .mapToInt(each -> each.getEntriesCount())
-                .sum();
+    List<String> tuplesIn(String bag) {
+        ShardReply reply = ask(ShardRequest.newBuilder()
+                .setRead(ReadBag.newBuilder().setBag(bag).setLimit(100)));
+        return reply.getContents().getBagsList().stream()
+                .flatMap(each -> each.getEntriesList().stream())
+                .map(entry -> Protos.tuple(entry.getTuple()).toString())
+                .toList();
     }
 
     List<String> alarms() {

@@ -2,6 +2,7 @@ package org.rouse.simulation.wired;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
@@ -10,7 +11,8 @@ import org.rouse.simulation.equipment.Coding;
 import org.rouse.simulation.equipment.DrivePoint.Rounding;
 import org.rouse.simulation.equipment.SimulatedDrive;
 
-class OpenModbusBugsTest {
+/** Where what Rouse can know of a drive ends. */
+class ModbusLimitsTest {
     @Test
     @KnownBug(name = "ignored-write-passes-for-rounding", failsWith = "a write that was ignored")
     void aSmallChangeThatADriveAcceptsAndIgnoresIsNotApplied() {
@@ -24,16 +26,14 @@ class OpenModbusBugsTest {
     }
 
     @Test
-    @KnownBug(name = "rename-writes-initial", failsWith = "the speed of a renamed fan")
     void aFanThatIsRenamedWithoutAHardwareIdRunsOn() {
-        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
-        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
-        fan.apply(80);
-        fan.editSite(text -> text.replace("b/fan", "b/supply"));
+        assertThatItRunsOnThrough(text -> text.replace("b/fan", "b/supply"));
+    }
 
-        assertThat(fan.equipment.value("speed"))
-                .as("the speed of a renamed fan")
-                .isEqualTo(80);
+    @Test
+    @KnownBug(name = "rename-writes-initial", failsWith = "the speed of a renamed fan")
+    void aFanThatIsRenamedIntoAnotherBuildingRunsOn() {
+        assertThatItRunsOnThrough(text -> text.replace("b/fan", "c/fan"));
     }
 
     @Test
@@ -59,6 +59,18 @@ class OpenModbusBugsTest {
                 .isNotEmpty()
                 .as("the writes of one command")
                 .hasSize(1);
+    }
+
+    private static void assertThatItRunsOnThrough(UnaryOperator<String> edit) {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(80);
+        fan.editSite(edit);
+
+        assertThat(fan.equipment.value("speed"))
+                .as("the speed of a renamed fan")
+                .isEqualTo(80);
+        assertThat(fan.alarms()).isEmpty();
     }
 
     private static FanOnTrial<SimulatedDrive> fan(Coding.Type type, double scale) {
