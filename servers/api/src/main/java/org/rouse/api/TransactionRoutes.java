@@ -6,8 +6,10 @@ import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
@@ -15,7 +17,10 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Shown;
 import org.rouse.messages.proto.Submit;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -25,8 +30,9 @@ import org.rouse.rules.TreeScope;
 
 /** Transactions by key. Only a building's leader ever names an outcome; this passes it on. */
 final class TransactionRoutes {
-    private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority");
+    private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority", "shown");
     private static final List<String> QUERY = List.of("key", "deadline_ms", "priority", "why");
+    private static final int MOST_SHOWN_CHARS = 20_000;
 
     private final Coordinator coordinator;
     private final Metrics metrics;
@@ -103,6 +109,9 @@ final class TransactionRoutes {
         if (!token.isPlain()) {
             nameOwner(token, parsed, submit);
         }
+        if (fields.has("shown")) {
+            submit.setShown(shown(fields, setting, parsed));
+        }
         String building = Names.home(parsed);
         if (building == null) {
             throw Rejection.invalid("the lines must name a bag other than the clock, so that a building can run them");
@@ -118,6 +127,28 @@ final class TransactionRoutes {
                     }
                     answer(call, building, reply);
                 }));
+    }
+
+    /** A text, since a generated client sends an empty list for one that it was not given. */
+    private static Shown shown(RequestFields fields, String setting, List<Line> lines) {
+        boolean namesAnOutput = lines.size() == 1
+                && lines.get(0) instanceof Line.Put put
+                && put.claims()
+                && !Glob.isGlob(put.bag())
+                && put.fields().get(0) instanceof Expression.Literal;
+        if (setting.isEmpty() && !namesAnOutput) {
+            throw Rejection.invalid("shown goes with one hold or release line, which names its device and point");
+        }
+        if (fields.text("shown").length() > MOST_SHOWN_CHARS) {
+            throw Rejection.invalid("shown may have at most " + MOST_SHOWN_CHARS + " characters");
+        }
+        return Shown.newBuilder()
+                .addAllStamps(Pattern.compile(" ")
+                        .splitAsStream(fields.text("shown"))
+                        .filter(stamp -> !stamp.isEmpty())
+                        .toList())
+                .setExcept(Objects.requireNonNullElse(fields.optionalText("except"), ""))
+                .build();
     }
 
     private static void requireSafety(TokenGrant token, String home, List<Line> lines) {

@@ -839,6 +839,7 @@ components:
         priority: {type: string}
         owner: {type: string, nullable: true}
         in_force: {type: boolean, description: No other hold stands above it.}
+        stamp: {type: string, nullable: true, description: "For a request's shown."}
         since_us: {$ref: "#/components/schemas/TimeUs"}
         until_us: {$ref: "#/components/schemas/TimeUs"}
     Rules:
@@ -871,9 +872,11 @@ components:
         unit: {type: string, nullable: true}
         hours: {type: string, nullable: true}
         exceptions: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/ExceptionalDates"}}
+        stamp: {type: string, nullable: true, description: "For a request's shown."}
     ExceptionalDates:
       type: object
       properties:
+        stamp: {type: string, nullable: true, description: "For a request's shown."}
         dates: {type: string}
         hours: {type: string}
         declared: {type: boolean, description: "It stands in the site's files, so only an edit removes it."}
@@ -886,6 +889,7 @@ components:
         why: {type: string}
         value: {description: 'A number, a week such as "mon-fri 06:30-18:30", or with except a day''s hours or "off".'}
         except: {type: string, description: "The dates of an exception, such as 2027-12-24..2027-12-26."}
+        shown: {type: string, description: "The stamps of the rows that it changes, parted by spaces. It commits only while those are so."}
         reset: {type: boolean, description: "In place of value: takes back every change and exception that is not in the site's files, or with except only that exception."}
     Locks:
       allOf:
@@ -1129,6 +1133,7 @@ components:
       properties:
         key: {type: string, minLength: 1, maxLength: 200}
         lines: {type: string, example: "get b01/census (\"count\", ?n)\nput b01/census (\"count\", ?n + 1)"}
+        shown: {type: string, description: "With one hold or release line: the stamps of the holds that it bears on, parted by spaces. It commits only while those are so."}
         deadline_ms: {type: integer, minimum: 1, maximum: 25000, default: 5000}
         priority: {type: string, enum: [safety, manual, normal, comfort], default: normal}
         why: {type: string, maxLength: 1000, description: "A reason, for the audit."}

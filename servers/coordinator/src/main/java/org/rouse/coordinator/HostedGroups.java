@@ -238,7 +238,12 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     /** Null unless {@link #token} knows it. The version is read last, so it is never one from before the token was made. */
     @Nullable
     Warrant warrant(String hash) {
-        return token(hash) == null ? null : Tokens.warrant(hash, tokensVersion);
+        StoredToken token = token(hash);
+        return token == null
+                ? null
+                : Tokens.warrant(hash, tokensVersion).toBuilder()
+                        .setExpiresMs(token.getExpiresMs())
+                        .build();
     }
 
     DirectoryDoubts doubts() {

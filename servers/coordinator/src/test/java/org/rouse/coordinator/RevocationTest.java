@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.ADMIN_SECRET;
 import static org.rouse.coordinator.TestCluster.SECOND_US;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,32 @@ class RevocationTest {
         cluster.clock.advance(SECOND_US);
 
         cluster.await(cluster.node(1).revokeToken("leaver", "admin"));
+        cluster.await(cluster.submit(1, "b1", "later", "put b1/notes (1)"));
+
+        assertThat(cluster.await(waiting).getAnswer().getDecision().getOutcome())
+                .isEqualTo(Outcome.ABORTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sign-out", "eleventh session", "expiry"})
+    void aTransactionThatStillWaitsEndsWithItsSession(String end) {
+        TokenGrant ann = new TokenGrant(
+                "ann",
+                List.of(ScopedRole.parse("operator")),
+                Instant.ofEpochMilli(cluster.clock.wallUs() / 1000).plusSeconds(end.equals("expiry") ? 3 : 600),
+                true);
+        cluster.await(cluster.node(1).createToken(ann, "session", "ann"));
+        CompletableFuture<ShardReply> waiting = submit(cluster.node(2).actingFor("session"), "b1", "get b1/notes (1)");
+        cluster.clock.advance(SECOND_US);
+
+        switch (end) {
+            case "sign-out" ->
+                cluster.await(cluster.node(1).actingFor("session").signOut("ann"));
+            case "expiry" -> cluster.clock.advance(2 * SECOND_US);
+            default ->
+                IntStream.range(0, 10)
+                        .forEach(n -> cluster.await(cluster.node(1).createToken(ann, "s" + n, "ann")));
+        }
         cluster.await(cluster.submit(1, "b1", "later", "put b1/notes (1)"));
 
         assertThat(cluster.await(waiting).getAnswer().getDecision().getOutcome())

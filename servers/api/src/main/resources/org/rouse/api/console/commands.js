@@ -33,6 +33,9 @@ function valueField(type, point) {
   return type === 'number' ? {...field, read: text => number(text, point)} : field;
 }
 
+/** What a form was opened on. It commits only while that stands. A leader of release 0.4.0 gives no stamps. */
+const stamps = rows => rows.every(row => row.stamp) ? rows.map(row => row.stamp).join(' ') : undefined;
+
 export function overrideButton(point) {
   const name = `${point.device}.${point.point}`;
   return point.role === 'actuator' && mayOperate(point.device) && button('Override', name, () => ask({
@@ -41,11 +44,12 @@ export function overrideButton(point) {
     fields: [valueField(point.type, point), {name: 'length', label: 'For', options: LENGTHS, value: '1h'}, REASON],
     verb: 'Override',
     submit: ({value, length, why}, reopen) => transact(`Override ${name} at ${plain(value, point.unit)} for ${length}`, 'transactions',
-      {lines: `hold ${point.device} ${tuple([point.point, value])} for ${length} as ${myOwner()}`, priority: 'manual', why}, reopen),
+      {lines: `hold ${point.device} ${tuple([point.point, value])} for ${length} as ${myOwner()}`, priority: 'manual', why,
+        shown: stamps(point.holds.filter(hold => ['manual', 'safety'].includes(hold.priority)))}, reopen),
   }));
 }
 
-export function releaseButton({device, point, value, owner, priority}) {
+export function releaseButton({device, point, value, owner, priority, stamp}) {
   const name = `${device}.${point}`;
   const whose = () => owner === myOwner() ? 'your own hold' : `the hold of ${owner ?? 'no owner'}`;
   return mayOperate(device) && (priority !== 'safety' || me.safety) && button('Release', `${name} (${owner}, ${priority})`, () => ask({
@@ -54,18 +58,25 @@ export function releaseButton({device, point, value, owner, priority}) {
     fields: [REASON],
     verb: 'Release',
     submit: ({why}, reopen) => transact(`Release ${name}`, 'transactions',
-      {lines: `release ${device} ${tuple([point])}${owner ? ` as ${owner}` : ''}`, priority, why}, reopen),
+      {lines: `release ${device} ${tuple([point])}${owner ? ` as ${owner}` : ''}`, priority, why, shown: stamps([{stamp}])}, reopen),
   }));
 }
 
+/** The rows of a setting that a request changes. */
+function changedBy({except, reset}, {stamp, exceptions = []}) {
+  return except ? exceptions.filter(one => one.dates === except) : [{stamp}, ...exceptions.filter(one => reset && !one.declared)];
+}
+
 /** The fields' values are those of the request, and `fixed` has the others. */
-function settingButton(label, {name}, {title, about, fields = [], fixed = {}, told = () => title}) {
+function settingButton(label, setting, {title, about, fields = [], fixed = {}, told = () => title}) {
+  const {name} = setting;
   return mayOperate(name) && button(label, `${name} ${fixed.except ?? ''}`.trim(), () => ask({
     title,
     about,
     fields: [...fields, REASON],
     verb: label,
-    submit: (values, reopen) => transact(told(values), 'settings', {name, ...fixed, ...values}, reopen),
+    submit: (values, reopen) => transact(told(values), 'settings',
+      {name, ...fixed, ...values, shown: stamps(changedBy({...fixed, ...values}, setting))}, reopen),
   }));
 }
 

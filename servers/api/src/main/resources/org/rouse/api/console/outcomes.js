@@ -87,6 +87,8 @@ async function insist(entry, attempt, {again, edit}) {
   return null;
 }
 
+/** Such a form is not offered again, since it would still show what is no longer so. */
+const OUT_OF_DATE = 'it has changed since it was shown';
 const editing = (entry, reopen) => reopen && {label: 'Edit', take: () => { close(entry); reopen(); }};
 
 /** Runs a transaction, or a change of a setting, under one key however often it is sent. */
@@ -101,7 +103,8 @@ export function transact(title, path, body, reopen) {
     if (answer?.outcome === 'committed') {
       await follow(entry, answer);
     } else if (answer) {
-      show(entry, [answer.outcome], `${verdict(answer).slice(answer.outcome.length).replace(/^:/, '')}. Nothing was changed.`, {offer: edit});
+      show(entry, [answer.outcome], `${verdict(answer).slice(answer.outcome.length).replace(/^:/, '')}. Nothing was changed.`,
+        {offer: answer.detail?.startsWith(OUT_OF_DATE) ? undefined : edit});
     }
   };
   again();

@@ -14,7 +14,7 @@ const rolesAt = name => (me?.roles ?? []).map(grant => grant.split('@'))
 export const mayOperate = name => rolesAt(name).some(role => role !== 'viewer');
 
 /** Plain tokens share the owner "client", under which one operator's override would replace another's. */
-export const myOwner = () => me.owner === 'client' ? `client:${me.name}` : me.owner;
+export const myOwner = () => me.owner === 'client' ? `client:${me.name.replaceAll('@', ':')}` : me.owner;
 
 export async function learnWhoIsSignedIn() {
   me ??= await get('me');

@@ -135,7 +135,11 @@ final class CatalogLeader {
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN ->
                 change(request, d -> TokenChanges.with(d, request.getCreateToken(), loop.wallUs()), result);
-            case SIGN_OUT -> change(request, d -> TokenChanges.withoutSession(d, request.getWarrant()), result);
+            case SIGN_OUT ->
+                change(
+                        request,
+                        d -> RollCall.withRevocation(TokenChanges.withoutSession(d, request.getWarrant())),
+                        result);
             case REVOKE_TOKEN -> revokeToken(request, result);
             case REVOKE_CERTIFICATE -> revokeCertificate(request, result);
             case RESTORE_REVOCATIONS ->

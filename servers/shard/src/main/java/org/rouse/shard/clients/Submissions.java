@@ -41,6 +41,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.home.TransactionSpec;
+import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.PendingParts;
@@ -289,10 +290,7 @@ public final class Submissions {
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + context.building());
         } else {
-            TransactionSpec.Owner owner = (transaction, decision) -> {
-                undecided.remove(transaction);
-                decided(requireNonNull(decision));
-            };
+            Asker owner = new Asker(submit, warrant, lines.get(lines.size() - 1));
             HomeTransaction begun = home.begin(
                     new TransactionSpec(
                             new Program(List.of(), SettingResets.completed(context.state(), submit.getSetting(), lines))
@@ -308,6 +306,57 @@ public final class Submissions {
                     null);
             if (!begun.hasEnded()) {
                 undecided.put(begun, warrant);
+                owner.follow(begun);
+            }
+        }
+    }
+
+    /** A client, whose transaction commits only while its token is good and what it was shown still stands. */
+    private final class Asker implements TransactionSpec.Owner {
+        private final Submit submit;
+        private final Warrant warrant;
+        private final Line last;
+        private @Nullable HomeTransaction transaction;
+
+        Asker(Submit submit, Warrant warrant, Line last) {
+            this.submit = submit;
+            this.warrant = warrant;
+            this.last = last;
+        }
+
+        /** One that is out of date already wakes no device. */
+        void follow(HomeTransaction begun) {
+            transaction = begun;
+            withdrawFor(changeSinceShown());
+        }
+
+        @Override
+        public boolean stillWants() {
+            String objection = objection();
+            withdrawFor(objection);
+            return objection == null;
+        }
+
+        @Override
+        public void ended(HomeTransaction ended, @Nullable Decision decision) {
+            undecided.remove(ended);
+            decided(requireNonNull(decision));
+        }
+
+        private @Nullable String objection() {
+            if (warrant.getExpiresMs() != 0 && context.loop().wallUs() / 1000 >= warrant.getExpiresMs()) {
+                return "its token expired";
+            }
+            return revocations.isVoid(warrant) ? "its token was revoked" : changeSinceShown();
+        }
+
+        private @Nullable String changeSinceShown() {
+            return submit.hasShown() ? Stamps.objection(context, submit, last) : null;
+        }
+
+        private void withdrawFor(@Nullable String objection) {
+            if (objection != null && transaction != null) {
+                transaction.withdraw(objection);
             }
         }
     }

@@ -39,6 +39,9 @@ public final class HoldRows {
         for (Holding hold : device.holds().stream().sorted(MOST_URGENT_FIRST).toList()) {
             if (device.keeps(hold, context.steadyUs())) {
                 rows.add(row(bag, hold.getOp())
+                        .setStamp(Stamps.of(
+                                ActuatorHolds.id(hold),
+                                Protos.tuple(hold.getOp().getEntry().getTuple())))
                         .setInForce(points.add(ActuatorHolds.point(hold)))
                         .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : context.dateUs(hold.getSinceSteadyUs()))
                         .setUntilUs(

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.SettingRow;
+import org.rouse.messages.proto.SettingRowOrBuilder;
 import org.rouse.rules.Setpoint;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
@@ -37,7 +38,13 @@ final class SettingRows {
         return page.rows().map(name -> row(context, name));
     }
 
-    private static SettingRow row(LeaderContext context, String name) {
+    /** A setpoint's number or a schedule's week, and that of its declaration. */
+    static String standing(SettingRowOrBuilder row) {
+        return (row.hasMin() ? Protos.value(row.getValue()) : Value.of(row.getHours())) + ", and the site's files have "
+                + Protos.value(row.getDeclared());
+    }
+
+    static SettingRow row(LeaderContext context, String name) {
         Setting setting = (Setting) requireNonNull(context.plan().derivations().get(name));
         List<Tuple> orders = context.state().shardBags().entries(name).stream()
                 .map(Entry::tuple)
@@ -58,9 +65,10 @@ final class SettingRows {
             Set<Tuple> ordered = new HashSet<>(orders);
             schedule.exceptions(orders).forEach(exception -> row.addExceptionsBuilder()
                     .setDeclared(!ordered.remove(exception))
+                    .setStamp(Stamps.of(exception))
                     .setDates(((Value.Text) exception.get(1)).text())
                     .setHours(((Value.Text) exception.get(2)).text()));
         }
-        return row.build();
+        return row.setStamp(Stamps.of(standing(row), row.getUnit())).build();
     }
 }

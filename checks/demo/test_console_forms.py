@@ -1,0 +1,100 @@
+"""A form of the console stays open while somebody else changes what it shows."""
+
+from browser import ENTER, TAB, Browser
+from by_hand import ClusterCase
+from campus import until
+
+WEEK = "mon-fri 08:00-16:00"
+SITE = {
+    "gateways.csv": "gateway\nh/gw\n",
+    "devices.csv": "device,gateway,wake_period_s,on_demand,allowance_ua\nh/fan,h/gw,5,yes,600\n",
+    "points.csv": "device,point,role,type,min,max,initial\nh/fan,speed,actuator,number,0,100,40\n",
+    "rules/h.rules": f'setpoint h/cooling holds 22 in 18..26 "°C"\nschedule h/visiting holds "{WEEK}"\n',
+}
+
+
+class FormsTest(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.write_site(SITE)
+        self.issue(1)
+        self.start_coordinator(1)
+        self.browser = Browser(self.folder)
+        self.addCleanup(self.browser.close)
+        self.rouse("apply", "site")
+        token = self.rouse("token", "create", "ann@example.org", "--role", "operator")["secret"]
+        self.browser.open(f"http://{self.apis[1]}/console/")
+        self.browser.type("#token", token + "\n")
+        self.browser.await_text("#who", "ann")
+
+    def test_no_form_erases_a_change_of_a_setting_that_it_has_not_shown(self):
+        self.open_form("settings", WEEK, "Change h/visiting")
+        self.meanwhile(f'set h/visiting ("hours", "{WEEK}, sat 09:00-12:00")')
+        self.assert_stopped("sat 09:00", f"{WEEK}, sun 09:00-12:00", TAB)
+
+        self.open_form("settings", "sat 09", "Add exception h/visiting")
+        self.meanwhile('set h/visiting ("except", "2099-03-01", "10:00-11:00")')
+        self.assert_stopped("2099-03-01: 10:00", "2099-03-01", TAB, TAB)
+
+        self.open_form("settings", "10:00-11:00", "Remove h/visiting")
+        self.meanwhile('set h/visiting ("except", "2099-03-01", "13:00-14:00")')
+        self.assert_stopped("2099-03-01: 13:00")
+
+        self.open_form("settings", "13:00-14:00", "Reset h/visiting")
+        self.meanwhile('set h/visiting ("except", "2099-04-01", "off")')
+        self.assert_stopped("2099-04-01: off")
+
+        self.open_form("settings", "2099-04-01", "Change h/cooling")
+        self.meanwhile('set h/cooling ("value", 19)')
+        self.assert_stopped("now 19", "23", TAB)
+
+        cooling, visiting = self.rouse("settings")["settings"]
+        self.assertEqual((cooling["value"], visiting["hours"], [one["hours"] for one in visiting["exceptions"]]),
+                         (19, f"{WEEK}, sat 09:00-12:00", ["13:00-14:00", "off"]))
+        self.open_form("settings", "2099-04-01", "Reset h/visiting")
+        self.assertRegex(self.confirm(), "committed")
+
+    def test_no_form_ends_or_covers_a_hold_that_it_has_not_shown(self):
+        self.start_gateways()
+        self.start_devices()
+        self.await_joined(1)
+
+        self.open_form("points/h%2Ffan", "40", "Override h/fan")
+        self.meanwhile('hold h/fan ("speed", 60) as client:bob')
+        self.assert_stopped("held at 60 by client:bob", "80", TAB, TAB)
+
+        self.open_form("holds", '"speed", 60', "Release h/fan")
+        self.meanwhile('hold h/fan ("speed", 0) as client:bob')
+        self.assert_stopped("held at 0 by client:bob")
+        self.assertEqual(self.holds(), [("client:bob", 0)])
+
+        self.open_form("holds", '"speed", 0', "Release h/fan")
+        self.assertRegex(self.confirm(), "committed")
+        self.open_form("points/h%2Ffan", r"speed\s+40", "Override h/fan")
+        self.assertRegex(self.confirm("80", TAB, TAB), "committed")
+        self.assertEqual(self.holds(), [("client:ann:example.org", 80)])
+
+    def holds(self):
+        return [(hold["owner"], hold["value"]) for hold in self.rouse("holds")["holds"]]
+
+    def open_form(self, page, showing, button):
+        def is_open():
+            self.browser.enter(f"button[aria-label^='{button}']")
+            return self.browser.texts("dialog")
+        self.browser.evaluate("location.hash = arguments[0]", page)
+        self.browser.await_text("tbody", showing)
+        until(button, is_open)
+
+    def meanwhile(self, line):
+        self.assertEqual(self.rouse("txn", "--priority", "manual", "--why", "another's", line)["outcome"], "committed")
+
+    def confirm(self, *keys):
+        def newest():
+            return self.browser.evaluate("document.querySelector('.outcome')?.dataset.number")
+        before = newest()
+        self.browser.keys(*keys, "a reason", ENTER)
+        until("an outcome", lambda: newest() != before)
+        return self.browser.await_text(".outcome:first-child", r"(?s)(committed|aborted|refused).*")[0]
+
+    def assert_stopped(self, news, *keys):
+        self.assertRegex(self.confirm(*keys), f"(?s)aborted.*has changed since it was shown.*{news}")

@@ -1,0 +1,88 @@
+package org.rouse.shard.inspect;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.SettingRow;
+import org.rouse.messages.proto.Submit;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Line;
+import org.rouse.rules.Setting;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.Hashes;
+import org.rouse.tuples.Value;
+
+/** The stamps of listed rows, by which a request says what its sender was shown. */
+public final class Stamps {
+    /** The console knows the outcome by these words. */
+    private static final String CHANGED = "it has changed since it was shown: ";
+
+    private static final int MOST_NAMED = 5;
+    private static final Set<String> ABOVE_ORDINARY_RULES = Set.of("manual", "safety");
+
+    private Stamps() {}
+
+    static String of(Object... parts) {
+        return HexFormat.of().toHexDigits(Hashes.of(Arrays.toString(parts)));
+    }
+
+    /** Says how the rows that a request with this last line would change differ from those that were shown. Null if they do not. */
+    public static @Nullable String objection(LeaderContext context, Submit submit, Line last) {
+        Map<String, String> rows = last instanceof Line.Put put && put.claims()
+                ? holds(context, put, Protos.word(submit.getUrgency()))
+                : setting(context, submit.getSetting(), submit.getShown().getExcept(), last.is(Line.Verb.DROP));
+        Set<String> shown = Set.copyOf(submit.getShown().getStampsList());
+        if (rows.keySet().equals(shown)) {
+            return null;
+        }
+        rows.keySet().removeAll(shown);
+        return CHANGED
+                + (rows.isEmpty()
+                        ? "a hold or exception has gone"
+                        : String.join(
+                                "; ", rows.values().stream().limit(MOST_NAMED).toList()));
+    }
+
+    /** In words, by stamp: the hold that a release ends, or those that a new hold may cover or lie under. */
+    private static Map<String, String> holds(LeaderContext context, Line.Put line, String priority) {
+        Map<String, String> rows = new LinkedHashMap<>();
+        for (HoldRow hold : HoldRows.of(context, line.bag())) {
+            boolean counts = line.write() == Line.Write.RELEASE
+                    ? hold.getPriority().equals(priority)
+                            && (hold.getOwner().equals(line.owner())
+                                    || hold.getOwner().isEmpty())
+                    : ABOVE_ORDINARY_RULES.contains(hold.getPriority());
+            if (counts && line.fields().get(0).equals(new Expression.Literal(Value.of(hold.getPoint())))) {
+                rows.put(
+                        hold.getStamp(),
+                        "it is now held at " + Protos.value(hold.getValue()) + " by " + hold.getOwner());
+            }
+        }
+        return rows;
+    }
+
+    /** In words, by stamp: the exceptions for some dates; or the number or the week, and with a reset the exceptions too. */
+    private static Map<String, String> setting(LeaderContext context, String name, String dates, boolean resets) {
+        Map<String, String> rows = new LinkedHashMap<>();
+        if (!(context.plan().derivations().get(name) instanceof Setting)) {
+            return rows;
+        }
+        SettingRow row = SettingRows.row(context, name);
+        if (dates.isEmpty()) {
+            rows.put(row.getStamp(), "it is now " + SettingRows.standing(row));
+        }
+        for (SettingRow.Exceptional exception : row.getExceptionsList()) {
+            if (dates.isEmpty() ? resets && !exception.getDeclared() : dates.equals(exception.getDates())) {
+                rows.put(
+                        exception.getStamp(),
+                        "it now has the exception " + exception.getDates() + ": " + exception.getHours());
+            }
+        }
+        return rows;
+    }
+}
