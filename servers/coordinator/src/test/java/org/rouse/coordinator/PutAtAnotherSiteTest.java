@@ -190,6 +190,22 @@ class PutAtAnotherSiteTest {
                 .isEqualTo(outcome);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"put b1/notes (40)", "drop b1/notes (39); put b1/notes (39); put b1/notes (40)"})
+    void aTransactionAcrossSitesComesAfterThePutsThatWereQueuedBeforeIt(String lines) {
+        cluster.linesDown.add("north");
+        send(0, 40);
+        cluster.linesDown.clear();
+
+        assertThat(IntStream.range(0, 10)
+                        .anyMatch(attempt ->
+                                TestOperator.isCommitted(submit(4, "b3", "across sites; put b3/notes (0); " + lines))))
+                .isTrue();
+        operator.waitS(5);
+
+        assertThat(arrived()).isEqualTo(numbers(0, 41));
+    }
+
     @Test
     void aLockAcrossSitesLastsUnderAnAlarmUntilTheLineIsBack() {
         cluster.delayUs = (from, mailbox) -> mailbox.equals("shard/b3") ? 100_000 : 0;

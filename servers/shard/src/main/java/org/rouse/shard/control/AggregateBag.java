@@ -1,5 +1,8 @@
 package org.rouse.shard.control;
 
+import org.rouse.shard.state.ResumedSensors;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -15,10 +18,24 @@ import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
-/** Follows the readings and the health of an aggregate's devices, one change at a time. */
+/**
+ * Follows the readings and the health of an aggregate's devices, one change at a time. After a resumption it has no value until each
+ * has been heard again or has failed, since a total of those that happen to have joined is as wrong as one of old readings.
+ */
 final class AggregateBag extends DerivedBag {
     /** A wide glob would otherwise add a commit to the history for each reading. */
     private static final long SPACING_US = 100_000;
+
+    /** The longest that a {@code safety} rule waits for sensors to join after a restore. Those that have not are left out. */
+    private static final long SAFETY_WAITS_US = 15_000_000;
+
+    /** A device tells of all its readings just after it has joined. */
+    private static final long READINGS_FOLLOW_WITHIN_US = 15_000_000;
+
+    private final Set<String> awaited = new HashSet<>();
+
+    /** Those whose old readings do not count, though they may no longer be awaited. */
+    private final Set<String> outdated = new HashSet<>();
 
     private final Aggregate aggregate;
     private final AggregateTally tally;
@@ -29,6 +46,16 @@ final class AggregateBag extends DerivedBag {
         this.aggregate = aggregate;
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
+        // Another building's rule may be for safety, and would take the lack of a value for the end of its match.
+        boolean isPressing = priority == Priority.SAFETY || context.plan().exported().contains(bag);
+        aggregate.devices().stream()
+                .filter(device -> ResumedSensors.isAwaited(context.state(), device, aggregate.point()))
+                .filter(device -> !isPressing || ResumedSensors.isRestored(context.state(), device))
+                .forEach(outdated::add);
+        awaited.addAll(outdated);
+        if (isPressing && !awaited.isEmpty()) {
+            giveUpAfter(SAFETY_WAITS_US, aggregate.devices());
+        }
         aggregate.devices().forEach(this::count);
     }
 
@@ -46,13 +73,28 @@ final class AggregateBag extends DerivedBag {
 
     @Override
     List<Tuple> wanted(List<Tuple> shown) {
-        return tally.tuples();
+        return tally.tuples().stream()
+                .filter(tuple -> tuple.size() > 1 || awaited.isEmpty())
+                .toList();
     }
 
     private boolean count(String device) {
+        if (!outdated.isEmpty() && !ResumedSensors.isOutdated(context.state(), device, aggregate.point())) {
+            outdated.remove(device);
+        }
+        boolean isSettled = (!outdated.contains(device) || !isTrusted(device)) && awaited.remove(device);
+        if (awaited.contains(device) && context.state().device(device).loggedSample() > 0) {
+            giveUpAfter(READINGS_FOLLOW_WITHIN_US, List.of(device));
+        }
         Iterator<Entry> found = context.state().shardBags().find(device, reading);
-        return tally.update(
-                device,
-                found.hasNext() && isTrusted(device) ? found.next().tuple().get(1) : null);
+        boolean counts = found.hasNext() && isTrusted(device) && !outdated.contains(device);
+        return tally.update(device, counts ? found.next().tuple().get(1) : null) || isSettled;
+    }
+
+    private void giveUpAfter(long us, List<String> devices) {
+        context.agenda().after(us, () -> {
+            devices.forEach(awaited::remove);
+            reviewSoon();
+        });
     }
 }

@@ -1,5 +1,7 @@
 package org.rouse.shard.control;
 
+import org.rouse.shard.state.ResumedSensors;
+import org.rouse.tuples.Condition;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -216,21 +218,27 @@ final class ControlLoop extends LoggedRule {
         stalled = why;
     }
 
-    /** A device that is not healthy meets no line, not even a {@code none}. */
+    /** A device that is not healthy, or has yet to be heard after a resumption, meets no line, not even a {@code none}. */
     private Matcher.Result solve(List<Line> lines, Map<String, Value> supplied) {
-        Predicate<String> isUnheard = name -> context.plan().devices().containsKey(name) && !isTrusted(name);
         List<Line> judged = lines.stream()
-                .takeWhile(line -> !line.is(Line.Verb.NONE) || !isUnheard.test(((Line.Seek) line).bag()))
+                .takeWhile(line -> !line.is(Line.Verb.NONE) || !isUnheard(((Line.Seek) line).bag(), ((Line.Seek) line).fields().get(0).condition()))
                 .toList();
         Matcher.Result result = Matcher.solve(
                 judged,
                 supplied,
-                (name, pattern) -> isUnheard.test(name)
+                (name, pattern) -> isUnheard(name, pattern.conditions().get(0))
                         ? Collections.emptyIterator()
                         : context.state().shardBags().find(name, pattern));
         return result instanceof Matcher.Solution && judged.size() < lines.size()
                 ? new Matcher.Unmet(judged.size())
                 : result;
+    }
+
+    private boolean isUnheard(String name, Condition point) {
+        return context.plan().devices().containsKey(name)
+                && (!isTrusted(name)
+                        || (point.only() instanceof Value.Text text
+                                && ResumedSensors.isOutdated(context.state(), name, text.text())));
     }
 
     private boolean changesAnything() {

@@ -1,5 +1,6 @@
 package org.rouse.shard.control;
 
+import org.rouse.tuples.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     private final long spacingUs;
     private long spentUntilUs = Long.MIN_VALUE / 2;
     private boolean isWaiting;
+
+    /** What the bag held when its latest change was worked out. */
+    private List<Entry> basis = List.of();
 
     /** Whether its next change ranks before all readers. The first does, since an outage, a pause or an edit may have outdated the value. */
     private boolean goesFirst = true;
@@ -58,14 +62,24 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
 
     @Override
     void review() {
+        if (isBusy() && !stillWants()) {
+            cancel("the bag changed before the decision");
+        }
         if (isBusy() || isWaiting || !mayChange()) {
             return;
         }
         List<Line> lines = change();
         goesFirst &= !lines.isEmpty();
         if (!lines.isEmpty()) {
+            basis = List.copyOf(context.state().shardBags().entries(bag));
             begin(Derivation.AUTHOR, lines, priority, Limits.DEADLINE);
         }
+    }
+
+    /** Its lines name tuples by their values, so they could take a newer order for the equal one that they mean. */
+    @Override
+    public final boolean stillWants() {
+        return basis.equals(context.state().shardBags().entries(bag));
     }
 
     private boolean mayChange() {
@@ -96,7 +110,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
         spentUntilUs = Math.max(spentUntilUs, context.steadyUs() - BURST * spacingUs) + spacingUs;
         boolean committed = decision != null && decision.getOutcome() == Outcome.COMMITTED;
         goesFirst &= !committed;
-        long pauseUs = committed ? spentUntilUs - context.steadyUs() : PAUSE_AFTER_ABORT_US;
+        long pauseUs = committed || !stillWants() ? spentUntilUs - context.steadyUs() : PAUSE_AFTER_ABORT_US;
         isWaiting = pauseUs > 0;
         if (isWaiting) {
             context.agenda().after(pauseUs, () -> {

@@ -15,6 +15,8 @@ final class DerivedMatches {
     final WatermarkQueries inquiries;
     final MissRecorder verdicts;
     private final SkippedTimes skippedTimes;
+    private final Trigger trigger;
+    private final @Nullable TimedTuples timedTuples;
 
     /**
      * Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind,
@@ -53,6 +55,8 @@ final class DerivedMatches {
         Watermarks watermarks = trigger.firings.watermarks;
         history = new MatchHistory(trigger.context, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
+        this.trigger = trigger;
+        timedTuples = trigger.dwellUs() > 0 && !trigger.taken.isEmpty() ? new TimedTuples() : null;
         skippedTimes = new SkippedTimes(trigger, history);
         ambiguousMatches = new AmbiguousMatches(timeline);
         inquiries = new WatermarkQueries(
@@ -62,6 +66,9 @@ final class DerivedMatches {
 
     /** Before the trigger acts. */
     void observe(MatchTimeline.Sight sight) {
+        if (timedTuples != null && timedTuples.endsMatch(timeline, sight, trigger.context.steadyUs())) {
+            history.cut();
+        }
         Long stepUs = history.observe(sight);
         if (stepUs != null) {
             verdicts.judgeUnknownTimes(stepUs);

@@ -167,6 +167,11 @@ final class MatchHistory {
         }
     }
 
+    /** Somebody else has taken the match's tuple, which ends it too. */
+    void cut() {
+        isSpent = true;
+    }
+
     void settle(long atUs) {
         hasNews |= settled.add(atUs);
     }

@@ -1,5 +1,11 @@
 package org.rouse.shard.firing;
 
+import org.rouse.shard.state.ResumedSensors;
+import org.rouse.shard.state.Lists;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Aggregate;
+import java.util.stream.Stream;
+import java.util.function.BiPredicate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Pause;
@@ -12,7 +18,8 @@ import org.rouse.shard.state.UnknownHealth;
 
 /**
  * Keeps from a rule's timeline what its bags show only because a restore is not over: a store that is half loaded, another building's bags before
- * their own load, and the lack of a tuple for a device whose health has yet to be judged. Such a sight neither begins a match nor ends one that has fired.
+ * their own load, an aggregate whose sensors have yet to join, and the lack of a tuple for a device whose health has yet to be judged.
+ * Such a sight neither begins a match nor ends one that has fired.
  *
  * <p>A match that unknown health holds back is not blocked or missed in silence. But one that was there from the start is most likely none, and
  * is given time to show so.
@@ -33,6 +40,12 @@ final class RestoreWait {
     private Loop.@Nullable Timer loading;
     private boolean isWatched;
 
+    /** The aggregates that keep a fired match waiting. */
+    private List<String> waitingFor = List.of();
+
+    /** Those of them whose readings came from a backup. */
+    private List<String> restored = List.of();
+
     /** When the held match has lasted its time in the room, if its beginning is known. */
     private long dueUs;
 
@@ -48,6 +61,9 @@ final class RestoreWait {
     boolean holdsBack(boolean matches) {
         boolean hasChanged = changesSeen != trigger.changes;
         changesSeen = trigger.changes;
+        if (awaitsSensors(matches)) {
+            return true;
+        }
         if (onHealth.isEmpty() && !context.isPaused()) {
             return false;
         }
@@ -72,6 +88,52 @@ final class RestoreWait {
         held = null;
         patience = null;
         isWatched = false;
+    }
+
+    /** A match that has fired outlasts the wait, but is in doubt after a restore. So a {@code safety} rule does not wait, and fires again. */
+    private boolean awaitsSensors(boolean matches) {
+        if (context.plan().derivations().isEmpty() || trigger.rule.priority() == Priority.SAFETY) {
+            return false;
+        }
+        Pause pause = context.state().epoch().pause();
+        if (pause != null) {
+            return pause.hasLoadedSteadyUs() && !aggregates((device, point) -> true).isEmpty();
+        }
+        Mark mark = context.state().mark(trigger.id);
+        BiPredicate<String, String> isAwaited = (device, point) -> ResumedSensors.isAwaited(context.state(), device, point);
+        if (!matches && mark != null && mark.getFired()) {
+            waitingFor = Stream.concat(waitingFor.stream(), trigger.watched.stream().filter(bag -> lacksAValue(bag) && isOf(bag, isAwaited)))
+                    .distinct()
+                    .filter(this::lacksAValue)
+                    .toList();
+            if (!waitingFor.isEmpty()) {
+                restored = restored.isEmpty()
+                        ? aggregates(isAwaited.and((device, point) -> ResumedSensors.isRestored(context.state(), device)))
+                        : restored;
+                return true;
+            }
+        }
+        if (matches && !restored.isEmpty()) {
+            trigger.firings.failures.mayHaveMissed(trigger.rule, "nobody watched it since the backup", restored, true);
+        }
+        waitingFor = List.of();
+        restored = List.of();
+        return false;
+    }
+
+    /** Those that the rule watches, and that have such a device and point. */
+    private List<String> aggregates(BiPredicate<String, String> kind) {
+        return trigger.watched.stream().filter(bag -> isOf(bag, kind)).toList();
+    }
+
+    private boolean isOf(String bag, BiPredicate<String, String> kind) {
+        return context.plan().derivations().get(bag) instanceof Aggregate aggregate
+                && Lists.any(aggregate.devices(), device -> kind.test(device, aggregate.point()));
+    }
+
+    private boolean lacksAValue(String bag) {
+        return context.plan().derivations().get(bag) instanceof Aggregate
+                && !Lists.any(context.state().shardBags().entries(bag), entry -> entry.tuple().size() == 1);
     }
 
     /** A load that is very late must not fire a rule twice, so it ends no match that has fired. */

@@ -149,7 +149,10 @@ final class Round {
     }
 
     private void probe() {
-        if (unprobed.hasNext()) {
+        String behind = ParcelsAhead.firstBuilding(context.state().parcels(), transaction, script);
+        if (behind != null) {
+            stop(RoundStops.parcelsAhead(behind), -1);
+        } else if (unprobed.hasNext()) {
             requests.probe(shares.open(unprobed.next()));
         } else {
             enter(RoundState.SCOUTING);

@@ -20,6 +20,10 @@ final class RoundStops {
                         + " vote is fresh; check the coordinators' disks, links and load");
     }
 
+    static Progress parcelsAhead(String building) {
+        return stop(Progress.Status.UNREADY, Reason.UNREACHABLE, "", "earlier puts have yet to arrive in " + building);
+    }
+
     static Progress earlierRoundLetGo() {
         return stop(Progress.Status.LOST, Reason.DEADLINE, "", "a transaction before it let go");
     }

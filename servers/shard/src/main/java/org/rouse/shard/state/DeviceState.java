@@ -30,6 +30,7 @@ public final class DeviceState {
     long nonce;
     boolean mustJoin;
     boolean joinedBlind;
+    boolean restored;
     boolean mayDiffer;
     boolean awaitsHandover;
     long loggedSample;
@@ -102,6 +103,7 @@ public final class DeviceState {
         nonce = other.nonce;
         mustJoin = other.mustJoin;
         joinedBlind = other.joinedBlind;
+        restored = other.restored;
         mayDiffer = other.mayDiffer;
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
@@ -134,6 +136,7 @@ public final class DeviceState {
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
         joinedBlind = image.getJoinedBlind();
+        restored = image.getRestored();
         mayDiffer = image.getMayDiffer();
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
@@ -170,7 +173,7 @@ public final class DeviceState {
                 .setIncarnation(incarnation)
                 .setNonce(nonce)
                 .setMustJoin(mustJoin)
-                .setJoinedBlind(joinedBlind)
+                .setJoinedBlind(joinedBlind).setRestored(restored)
                 .setMayDiffer(mayDiffer)
                 .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)

@@ -255,6 +255,7 @@ final class RecoveryFacts {
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
         device.mayDiffer = state.factVersion >= 4;
+        ResumedSensors.restored(state, name);
         device.holds = ActuatorHolds.NONE;
         device.safetyCommands = SafetyCommands.shifted(image.getSafetyCommandsList(), steadyUs);
         if (state.factVersion >= 3) {

@@ -112,7 +112,10 @@ public final class ShardState {
             case STAGES_DATED -> staged.date(fact.getStagesDated());
             case PARTS_DATED -> DeviceFacts.dateParts(this, fact.getPartsDated());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
-            case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
+            case SAMPLED -> {
+                ResumedSensors.heard(this, fact.getSampled().getDevice());
+                DeviceFacts.sample(this, fact.getSampled());
+            }
             case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());
             case TICKED -> ClockFacts.tick(this, fact.getTicked());
             case MOMENT -> ClockFacts.note(this, fact.getMoment());

@@ -85,6 +85,19 @@ class SettingOrderTest {
         assertThat(played.valuesIn("a/notes")).isEqualTo(List.of(0L));
     }
 
+    @Test
+    void theTidyingOfAnOlderOrderNeverTakesAnEqualNewerOne() {
+        Played played = stage().request(500, "first", NORMAL, lines("set a/wanted ('value', 1)"), "a trial")
+                .fault("at: 1s, do: jam, target: device a/fan, for: 2s")
+                .request(2_000, "slow", NORMAL, lines("rd a/wanted (?x); put a/fan ('v', ?x)"))
+                .request(2_100, "second", NORMAL, lines("put a/wanted ('value', 2)"), "a trial")
+                .request(2_200, "third", NORMAL, lines("set a/wanted ('value', 1)"), "a trial")
+                .request(9_000, "read", NORMAL, lines("rd a/wanted (?x); put a/notes ('v', ?x)"))
+                .play(12);
+
+        assertThat(played.valuesIn("a/notes")).containsExactly(1L);
+    }
+
     private Stage stage() {
         return new Stage(folder).actuators("a/fan", "b/fan").rules(lines(SETTINGS));
     }
