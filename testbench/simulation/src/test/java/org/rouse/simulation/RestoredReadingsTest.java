@@ -52,7 +52,8 @@ class RestoredReadingsTest {
     @ParameterizedTest
     @CsvSource({"normal, true", "safety, true", "normal, false", "safety, false"})
     void aCountDoesNotFallWhileItsSensorsJoinAgain(String priority, boolean restores) {
-        apply("rule r; priority " + priority + "; when; let ?n = count of b1/co* ('ppm'); if ?n = 0; do; put b1/notes (1); end");
+        apply("rule r; priority " + priority
+                + "; when; let ?n = count of b1/co* ('ppm'); if ?n = 0; do; put b1/notes (1); end");
 
         upset(restores ? shop.backUp() : new byte[0]);
 

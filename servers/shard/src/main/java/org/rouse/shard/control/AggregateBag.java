@@ -1,17 +1,17 @@
 package org.rouse.shard.control;
 
-import org.rouse.shard.state.ResumedSensors;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.AggregateTally;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.ResumedSensors;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -47,7 +47,8 @@ final class AggregateBag extends DerivedBag {
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
         // Another building's rule may be for safety, and would take the lack of a value for the end of its match.
-        boolean isPressing = priority == Priority.SAFETY || context.plan().exported().contains(bag);
+        boolean isPressing =
+                priority == Priority.SAFETY || context.plan().exported().contains(bag);
         aggregate.devices().stream()
                 .filter(device -> ResumedSensors.isAwaited(context.state(), device, aggregate.point()))
                 .filter(device -> !isPressing || ResumedSensors.isRestored(context.state(), device))

@@ -1,7 +1,5 @@
 package org.rouse.shard.control;
 
-import org.rouse.shard.state.ResumedSensors;
-import org.rouse.tuples.Condition;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
@@ -32,6 +29,8 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.StandingCommands;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.ResumedSensors;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -221,7 +220,10 @@ final class ControlLoop extends LoggedRule {
     /** A device that is not healthy, or has yet to be heard after a resumption, meets no line, not even a {@code none}. */
     private Matcher.Result solve(List<Line> lines, Map<String, Value> supplied) {
         List<Line> judged = lines.stream()
-                .takeWhile(line -> !line.is(Line.Verb.NONE) || !isUnheard(((Line.Seek) line).bag(), ((Line.Seek) line).fields().get(0).condition()))
+                .takeWhile(line -> !line.is(Line.Verb.NONE)
+                        || !isUnheard(
+                                ((Line.Seek) line).bag(),
+                                ((Line.Seek) line).fields().get(0).condition()))
                 .toList();
         Matcher.Result result = Matcher.solve(
                 judged,

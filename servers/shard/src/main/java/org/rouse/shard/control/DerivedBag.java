@@ -1,6 +1,5 @@
 package org.rouse.shard.control;
 
-import org.rouse.tuples.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /** Keeps a bag showing what follows from other bags. A change waits for the transactions that have read the old value, and the changes that come meanwhile go together. */

@@ -1,19 +1,19 @@
 package org.rouse.shard.firing;
 
-import org.rouse.shard.state.ResumedSensors;
-import org.rouse.shard.state.Lists;
-import org.rouse.rules.Priority;
-import org.rouse.rules.Aggregate;
-import java.util.stream.Stream;
-import java.util.function.BiPredicate;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Pause;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.ResumedSensors;
 import org.rouse.shard.state.UnknownHealth;
 
 /**
@@ -97,18 +97,23 @@ final class RestoreWait {
         }
         Pause pause = context.state().epoch().pause();
         if (pause != null) {
-            return pause.hasLoadedSteadyUs() && !aggregates((device, point) -> true).isEmpty();
+            return pause.hasLoadedSteadyUs()
+                    && !aggregates((device, point) -> true).isEmpty();
         }
         Mark mark = context.state().mark(trigger.id);
-        BiPredicate<String, String> isAwaited = (device, point) -> ResumedSensors.isAwaited(context.state(), device, point);
+        BiPredicate<String, String> isAwaited =
+                (device, point) -> ResumedSensors.isAwaited(context.state(), device, point);
         if (!matches && mark != null && mark.getFired()) {
-            waitingFor = Stream.concat(waitingFor.stream(), trigger.watched.stream().filter(bag -> lacksAValue(bag) && isOf(bag, isAwaited)))
+            waitingFor = Stream.concat(
+                            waitingFor.stream(),
+                            trigger.watched.stream().filter(bag -> lacksAValue(bag) && isOf(bag, isAwaited)))
                     .distinct()
                     .filter(this::lacksAValue)
                     .toList();
             if (!waitingFor.isEmpty()) {
                 restored = restored.isEmpty()
-                        ? aggregates(isAwaited.and((device, point) -> ResumedSensors.isRestored(context.state(), device)))
+                        ? aggregates(
+                                isAwaited.and((device, point) -> ResumedSensors.isRestored(context.state(), device)))
                         : restored;
                 return true;
             }
@@ -133,7 +138,9 @@ final class RestoreWait {
 
     private boolean lacksAValue(String bag) {
         return context.plan().derivations().get(bag) instanceof Aggregate
-                && !Lists.any(context.state().shardBags().entries(bag), entry -> entry.tuple().size() == 1);
+                && !Lists.any(
+                        context.state().shardBags().entries(bag),
+                        entry -> entry.tuple().size() == 1);
     }
 
     /** A load that is very late must not fire a rule twice, so it ends no match that has fired. */

@@ -23,9 +23,8 @@ final class ParcelsAhead {
         if (parcels.isEmpty() || script.otherBuildings().isEmpty()) {
             return null;
         }
-        Set<String> bags = script.steps().stream()
-                .flatMap(step -> step.names().stream())
-                .collect(Collectors.toSet());
+        Set<String> bags =
+                script.steps().stream().flatMap(step -> step.names().stream()).collect(Collectors.toSet());
         for (String building : script.otherBuildings()) {
             for (Parcel parcel : parcels.queuedFor(building)) {
                 if (AS_BEGUN.compare(parcel.getStage().getTxn(), transaction.id) < 0
