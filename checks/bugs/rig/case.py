@@ -1,0 +1,115 @@
+"""The life of one case, which is a process of its own: its options, folder, child processes, waits and verdict."""
+
+import atexit
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from datetime import datetime
+from pathlib import Path
+
+from .ending import Ending
+
+ROOT = Path(__file__).resolve().parents[3]
+ROUSE = os.environ.get("ROUSE_LAUNCHER") or str(ROOT / "rouse")
+CONTROL = "--control" in sys.argv
+FOLDER = Path(tempfile.mkdtemp(prefix="rouse-case-"))
+BEGAN = time.time()
+children = []
+
+
+@atexit.register
+def clean_up():
+    for child in children:
+        child.kill()
+        child.wait()
+    if kept := os.environ.get("ROUSE_CASE_LOGS"):
+        for log in FOLDER.glob("*.log"):
+            shutil.copy(log, kept)
+    shutil.rmtree(FOLDER, ignore_errors=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: need(False, "the case was stopped"))
+
+
+def variant(name):
+    """Whether this run is of that variant. The runner finds these calls, and runs each variant as a case of its own."""
+    return f"--{name}" in sys.argv
+
+
+def environment(heap_mib):
+    """The environment for Rouse's programs, with small JVMs, since many cases run side by side."""
+    return {name: value for name, value in os.environ.items() if not name.startswith("ROUSE_")} | {
+        "ROUSE_JAVA_OPTS": f"-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Xmx{heap_mib}m"}
+
+
+def launch(*command, **options):
+    """Starts a process in the case's folder. It is killed when the case ends."""
+    children.append(subprocess.Popen(command, cwd=FOLDER, **options))
+    return children[-1]
+
+
+def write_files(files, folder):
+    for name, text in files.items():
+        (FOLDER / folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (FOLDER / folder / name).write_text(text)
+
+
+def say(text):
+    print(f"[{time.time() - BEGAN:5.1f}] {text}", flush=True)
+
+
+def end(ending, text):
+    print(text, flush=True)
+    sys.exit(int(ending))
+
+
+def verdict(good, expected, got):
+    end(Ending.PASSES if good else Ending.SHOWS_BUG, f"expected: {expected}\ngot: {got}")
+
+
+def need(good, what):
+    if not good:
+        end(Ending.BROKEN, f"the set-up failed: {what}")
+
+
+def staged(good, what):
+    """Ends the case without a verdict if its fault missed the moment that it was aimed at. The runner starts it afresh."""
+    if not good:
+        end(Ending.MISSED_TRIGGER, f"the trigger missed: {what}")
+
+
+def skip_unless(good, why):
+    if not good:
+        end(Ending.SKIPPED, why)
+
+
+def installed(program):
+    path = shutil.which(program) or shutil.which(program, path="/usr/sbin:/usr/local/sbin")
+    skip_unless(path, f"{program} is not installed")
+    return path
+
+
+def within(seconds, condition):
+    """The condition's first true value in that time, or else its last value."""
+    limit = time.time() + seconds
+    while not (value := condition()) and time.time() < limit:
+        time.sleep(0.1)
+    return value
+
+
+def until(what, condition, seconds=120):
+    value = within(seconds, condition)
+    need(value, f"waited {seconds} s for {what}")
+    return value
+
+
+def sleep_until(instant):
+    time.sleep(max(0, instant - time.time()))
+
+
+def moment(text):
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
