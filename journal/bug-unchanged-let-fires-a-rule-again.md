@@ -6,10 +6,12 @@
 
 **Cause.** A `let` is written out where its name stands, so the trigger saw `do` use `?temp`.
 
-**Fix.** `UsedValues` compares what the actions take from the match: each whole expression, and the truth of each `if`, that the match alone decides. The mark still holds the readings, so no format changes. Rules that only watch use it too.
+**Fix.** A plan lists the rules that have a `let`. For those, `UsedValues` compares each whole expression, and the truth of each `if`, that the match alone decides. The mark still holds the readings. Rules that only watch use it too.
+
+The first version did this for every rule, and needed no list. `no-match-forgotten` caught it in `soak`: `put fan (min(abs(?x), 2))` names the reading, and is promised a firing for each.
 
 **Passed over.** Keeping the `let` in the compiled rule. A rule is known by that text, so each such rule would have fired again at the upgrade.
 
-**Cost.** An expression that is written in place counts the same way. So `do; if ?t > 25; ...` no longer repeats its commands at each reading.
+**Cost.** A new field of cluster version 5, so an upgraded site gets the fix at its next `apply`. In a rule with a `let`, an expression that is written in place counts by its value too.
 
-**Test.** `UnchangedValueTest`.
+**Test.** `UnchangedValueTest`, and `SequenceEditsTest.aReadingFiresARuleAgainIfItsActionsNameItAndNotIfTheyNameAnUnchangedLet`.

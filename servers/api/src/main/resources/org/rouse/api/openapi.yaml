@@ -1302,6 +1302,7 @@ components:
         acknowledged_at: {type: string, format: date-time, description: Only of an acknowledged alarm.}
         severity: {type: string, enum: [critical, high, medium, low]}
         route: {type: string, nullable: true, description: "From alarms.csv, or default. A leader of release 0.3.0 gives none."}
+        also_routes: {type: array, items: {type: string}, description: "Of an alarm about a whole cell or building: the other routes of its devices' alarms."}
         escalated_to: {type: string, nullable: true, description: "The route that it has also gone to, since nobody acknowledged it in time."}
         latest_text: {type: string, nullable: true, description: "What its rule's alarm line last gave in the same match, if that is another text."}
         raised_at: {type: string, format: date-time, nullable: true, description: When its cause last began. One that clears itself has only since.}

@@ -69,6 +69,20 @@ class SequenceEditsTest {
     }
 
     @Test
+    void aReadingFiresARuleAgainIfItsActionsNameItAndNotIfTheyNameAnUnchangedLet() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(PLACE, """
+                rule named for device d in b1/co*; when; rd {d} ("ppm", ?n); let ?high = ?n > 800; do; put b1/notes (?high); end
+                rule direct; when; rd b1/co2 ("ppm", ?n); do; put b2/notes (min(?n, 1)); end
+                """ + PLACE));
+        shop.sample("b1/co2", "ppm", 500);
+        shop.sample("b1/co2", "ppm", 900);
+
+        assertThat(shop.tuples("b1/notes")).containsExactly("(false)", "(true)");
+        assertThat(shop.tuples("b2/notes")).hasSize(3);
+    }
+
+    @Test
     void aSetpointFollowsItsFileUntilSomebodySetsItAndThenOnlyItsRange() {
         String points = "b1/co2,ppm,sensor,number,,400,\nb1/lamp,on,actuator,number,,0,\n";
         EditedCampus site = new EditedCampus(points, RULES);

@@ -287,6 +287,7 @@ final class RuleDraft {
                 Map.copyOf(definitions.lookups),
                 dwellLabel,
                 needsVersion4,
+                !definitions.names().isEmpty(),
                 withoutVotes);
     }
 

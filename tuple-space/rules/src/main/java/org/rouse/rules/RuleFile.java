@@ -51,6 +51,7 @@ public record RuleFile(
             Map<String, Lookup> lookups,
             Lookup.@Nullable Label dwellLabel,
             boolean needsVersion4,
+            boolean hasLets,
             boolean withoutVotes) {}
 
     /** A {@code never}, with placeholders and globs in its names. */

@@ -41,6 +41,7 @@ final class RuleBook {
     private final LabelValues labels;
     private final DerivedBagBook derived;
     private final Set<String> needingVersion4 = new HashSet<>();
+    private final Set<String> withLets = new HashSet<>();
     private final List<StoreBag> bags = new ArrayList<>();
     private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
@@ -99,6 +100,10 @@ final class RuleBook {
 
     Set<String> needingVersion4() {
         return needingVersion4;
+    }
+
+    Set<String> withLets() {
+        return withLets;
     }
 
     List<Interlock> interlocks() {
@@ -235,6 +240,9 @@ final class RuleBook {
                     written.acrossSites(),
                     written.period(),
                     written.watchOnly()));
+            if (template.hasLets()) {
+                withLets.add(name);
+            }
             if (template.needsVersion4()) {
                 checkSettled(rules.get(rules.size() - 1), numbers, file, template.line());
             }

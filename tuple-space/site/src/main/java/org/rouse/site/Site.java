@@ -26,6 +26,7 @@ public final class Site {
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
     private final Set<String> needingVersion4;
+    private final Set<String> withLets;
     private final ZoneId timeZone;
     private final Retention retention;
     private final List<AlarmLimit> alarmLimits;
@@ -43,6 +44,7 @@ public final class Site {
             List<Rule> rules,
             List<Interlock> interlocks,
             Set<String> needingVersion4,
+            Set<String> withLets,
             ZoneId timeZone,
             Retention retention,
             List<AlarmLimit> alarmLimits,
@@ -55,6 +57,7 @@ public final class Site {
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
         this.needingVersion4 = Set.copyOf(needingVersion4);
+        this.withLets = Set.copyOf(withLets);
         this.timeZone = timeZone;
         this.retention = retention;
         this.alarmLimits = alarmLimits;
@@ -99,6 +102,7 @@ public final class Site {
                         .filter(interlock -> names.contains("interlock " + interlock.name()))
                         .toList(),
                 needingVersion4,
+                withLets,
                 timeZone,
                 retention,
                 alarmLimits.stream()
@@ -118,6 +122,7 @@ public final class Site {
                 otherRules,
                 otherInterlocks,
                 needingVersion4,
+                withLets,
                 timeZone,
                 retention,
                 alarmLimits,
@@ -169,6 +174,11 @@ public final class Site {
 
     public boolean needsVersion4(StoreBag bag) {
         return !needingVersion4.isEmpty() && needingVersion4.contains(bag.name());
+    }
+
+    /** Whether the rule was written with a {@code let}, which its lines no longer show. */
+    public boolean hasLets(Rule rule) {
+        return withLets.contains(rule.name());
     }
 
     public List<Interlock> interlocks() {

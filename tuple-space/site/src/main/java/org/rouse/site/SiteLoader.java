@@ -110,6 +110,7 @@ public final class SiteLoader {
                 book.rules(),
                 book.interlocks(),
                 book.needingVersion4(),
+                book.withLets(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 settings.retention(),
                 alarms.limits(),

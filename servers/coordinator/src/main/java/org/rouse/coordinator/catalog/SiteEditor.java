@@ -146,6 +146,7 @@ final class SiteEditor {
                             : compiled(
                                     edit,
                                     stored,
+                                    ClusterVersions.of(directory),
                                     heapBytes,
                                     version,
                                     plans,
@@ -233,6 +234,7 @@ final class SiteEditor {
     private static Draft compiled(
             Edit edit,
             boolean stored,
+            int clusterVersion,
             long heapBytes,
             long version,
             List<StoredPlan> plans,
@@ -241,7 +243,8 @@ final class SiteEditor {
         SiteFiles files = Compression.files(edit.site.getSource());
         Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.loadWithin(files, heapBytes);
         checkFitsCluster(site);
-        CompiledSite compiled = PlanCompiler.compile(site, stored, version, plans, book, edit.site.getUnitsList());
+        CompiledSite compiled =
+                PlanCompiler.compile(site, stored, clusterVersion, version, plans, book, edit.site.getUnitsList());
         return new Draft(
                 version,
                 site.buildings(),

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.CellSpec;
@@ -66,13 +67,14 @@ public final class PlanCompiler {
 
     public static CompiledSite compile(
             Site site, long version, List<StoredPlan> earlierPlans, List<CellEntry> earlierBook, List<Unit> units) {
-        return compile(site, false, version, earlierPlans, earlierBook, units);
+        return compile(site, false, Release.NEWEST_VERSION, version, earlierPlans, earlierBook, units);
     }
 
     /** {@code wasInForce} says that these files are an earlier version's, as in a rollback or a restore. */
     public static CompiledSite compile(
             Site site,
             boolean wasInForce,
+            int clusterVersion,
             long version,
             List<StoredPlan> earlierPlans,
             List<CellEntry> earlierBook,
@@ -82,7 +84,7 @@ public final class PlanCompiler {
         compiler.addDevices();
         compiler.book.keepTheRest();
         compiler.addBags();
-        compiler.addRules();
+        compiler.addRules(clusterVersion);
         AlarmSpecs.add(site, compiler::plan);
         site.interlocks().forEach(interlock -> compiler.plan(interlock.building())
                 .addInterlocks(InterlockIndex.spec(interlock)));
@@ -243,7 +245,7 @@ public final class PlanCompiler {
         return (bag.derivation() == null ? spec : spec.setDerivation(Derivations.spec(bag.derivation()))).build();
     }
 
-    private void addRules() {
+    private void addRules(int clusterVersion) {
         SortedSet<String> followed = new TreeSet<>();
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
@@ -253,6 +255,9 @@ public final class PlanCompiler {
             }
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);
+            }
+            if (site.hasLets(rule) && !rule.isLoop() && clusterVersion >= 5) {
+                plan(home).addRulesWithLets(rule.name());
             }
             if (site.needsVersion4(rule)) {
                 plan(home).setHasSequences(true);

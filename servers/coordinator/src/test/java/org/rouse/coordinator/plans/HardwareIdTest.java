@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.Release;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
@@ -145,7 +146,8 @@ class HardwareIdTest {
                 "device,gateway,wake_period_s,on_demand,Hardware ID\n" + rows,
                 SiteFiles.POINTS,
                 "device,point,role,type\n")));
-        CompiledSite compiled = PlanCompiler.compile(site, !versions.add(rows), ++version, plans, book, List.of());
+        CompiledSite compiled = PlanCompiler.compile(
+                site, !versions.add(rows), Release.NEWEST_VERSION, ++version, plans, book, List.of());
         plans = compiled.changedPlans();
         book = compiled.book();
         return Compression.plan(plans.get(0)).getDevices(0);

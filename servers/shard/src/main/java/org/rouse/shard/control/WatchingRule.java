@@ -65,7 +65,8 @@ final class WatchingRule extends LoggedRule {
         if (disabled != null) {
             timer = context.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
         }
-        if ((recordedWith != null && used.areSame(recordedWith, values))
+        if ((recordedWith != null
+                        && used.areSame(recordedWith, values, context.plan().hasLets(rule)))
                 || !mayAct()
                 || leftLying.size() >= MOST_LEFT_LYING) {
             return;

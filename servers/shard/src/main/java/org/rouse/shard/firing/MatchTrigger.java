@@ -16,7 +16,6 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.platform.Loop;
-import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -41,10 +40,6 @@ import org.rouse.tuples.Value;
  */
 final class MatchTrigger extends Trigger {
     private final List<String> used;
-
-    /** Null unless the actions work something out from the variables, so that other readings can give them the same. */
-    private final @Nullable UsedValues usedValues;
-
     private final MatchTimer timer = new MatchTimer(this);
     private Map<String, Value> pinned = Map.of();
     private @Nullable HomeTransaction firing;
@@ -73,10 +68,6 @@ final class MatchTrigger extends Trigger {
                 .filter(inActions::contains)
                 .distinct()
                 .toList();
-        boolean worksOut = rule.lines().stream()
-                .anyMatch(line -> line instanceof Line.If
-                        || line.expressions().stream().anyMatch(Expression.Operation.class::isInstance));
-        usedValues = used.isEmpty() || !worksOut ? null : new UsedValues(rule);
     }
 
     @Override
@@ -174,7 +165,7 @@ final class MatchTrigger extends Trigger {
 
     private boolean givesTheSame(Mark commit, TupleData signature) {
         return commit.getSignature().equals(signature)
-                || (usedValues != null && usedValues.areSame(firedWith(commit), pinned));
+                || (context.plan().hasLets(rule) && new UsedValues(rule).areSame(firedWith(commit), pinned, true));
     }
 
     /** Settles on the values that the actions use, and cancels a firing that has others. */

@@ -34,6 +34,7 @@ public final class Plan {
     private final BagMap<DeviceSpec> devices = new BagMap<>();
     private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
+    private final Set<String> withLets;
     private final Set<String> stores;
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
@@ -85,6 +86,7 @@ public final class Plan {
         source.getBagsList().stream()
                 .filter(StoreBagSpec::hasDerivation)
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
+        withLets = Set.copyOf(source.getRulesWithLetsList());
         limits = source.getLimitsList().stream().collect(Collectors.groupingBy(LimitSpec::getDevice));
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
@@ -152,6 +154,10 @@ public final class Plan {
     /** The name of this building's share of the bag {@code health}. */
     public String health() {
         return health;
+    }
+
+    public boolean hasLets(Rule rule) {
+        return withLets.contains(rule.name());
     }
 
     public List<LimitSpec> limitsOn(String device) {
