@@ -6,7 +6,7 @@
 
 **Cause.** The steady clock leaves out an outage, and only some timers were told of one. A shelving and a `disable --for` were lengthened in the same way. A pause hid an excursion too, since limits saw none of its readings.
 
-**Fix.** A leader logs how long the outage was by the date, and `Outages` tells every timer, as an `Age` with two bounds. If the date has gone back, nothing bounds it.
+**Fix.** A leader logs how long the outage was by the date, and `OutageFacts` tells every timer, as an `Age` with two bounds. If the date has gone back, nothing bounds it.
 
 | timer | goes by | so in doubt |
 |---|---|---|

@@ -10,6 +10,6 @@
 
 **Passed over.** Merging after the routing. One building's acknowledgement would still have hidden an alarm that went on to escalate in the other.
 
-**Cost.** Such a cell has a row in each building, and each is acknowledged by itself.
+**Cost.** Such a cell, or a disabled template, has an alarm in each building, and each is acknowledged by itself. `rouse alarms` shows those that read the same in one row, with their ids.
 
 **Test.** `AlarmWatchTest.aCellThatSpansTwoBuildingsHasAnAlarmInEach`.

@@ -103,7 +103,7 @@ public final class ShardState {
         switch (fact.getKindCase()) {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
-                Outages.follow(this, fact.getTookOver());
+                OutageFacts.follow(this, fact.getTookOver());
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan), fact.getRenamesHealth());
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());

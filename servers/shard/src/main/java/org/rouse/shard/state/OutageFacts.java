@@ -9,8 +9,8 @@ import org.rouse.tuples.Age;
  * <p>Nothing proves its length, so what moves plant by itself takes that as unknown. What people have set by the calendar, and what only calls
  * them, goes by the date, unless that has gone back. Events age by it too, since their devices time them as well.
  */
-final class Outages {
-    private Outages() {}
+final class OutageFacts {
+    private OutageFacts() {}
 
     static void follow(ShardState state, TookOver tookOver) {
         DeviceFacts.noteOutage(state, tookOver);
