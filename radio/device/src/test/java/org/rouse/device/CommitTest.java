@@ -45,6 +45,23 @@ class CommitTest {
     }
 
     @Test
+    void aRecordingOfALostClusterMovesNoDeviceThatHasJoinedTheNextAndRestarted() {
+        List<Frame> recording = List.of(rig.seal(prepare(500, 500, put(DAMPER, 100))), rig.seal(commit(500)));
+        Rig anew = new Rig();
+        anew.epoch = rig.epoch + 1;
+        anew.join(1, Rig.FIRST_TUPLES);
+        anew.board.cutPower();
+        anew.board.runMs(100);
+
+        recording.forEach(anew::deliver);
+        assertThat(anew.board.moves).doesNotContain(Value.of(100));
+
+        anew.tell(prepare(1, 1, put(DAMPER, 50)));
+        anew.tell(commit(1));
+        assertThat(anew.board.moves).contains(Value.of(50));
+    }
+
+    @Test
     void aReleaseChangesNothingAndIsNotAcknowledged() {
         rig.tell(prepare(1, 1, put(DAMPER, 100)));
         rig.tell(release(1));

@@ -132,6 +132,11 @@ public final class DeviceLink {
         return opened.proven ? takeProven(frame, opened.items) : takeUnproven(frame, opened.items);
     }
 
+    /** For a device that has just started, and has this epoch in its flash. Any frame of an earlier one is a recording. */
+    public void goOnFrom(int knownEpoch) {
+        epoch = knownEpoch;
+    }
+
     public Drops drops() {
         return drops;
     }

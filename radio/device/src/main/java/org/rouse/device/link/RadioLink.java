@@ -107,6 +107,7 @@ public final class RadioLink {
         if (memory.isBlank()) {
             joiner = new Joiner(board, transmitter, link);
         } else {
+            link.goOnFrom(memory.link().groups().epoch());
             board.setWakeGroups(memory.link().groups().groups());
             newestBeforeBoot = memory.backlog().newest();
             sampler.start();
