@@ -102,6 +102,30 @@ class ConsoleStatesTest(ScriptedCase):
         self.server.answers["devices"] = page([fan])
         self.show("devices", r'\("speed", 0\) but commanded \("speed", 80\) \("run", true\)')
 
+    def test_a_string_cannot_reorder_the_numbers_after_it(self):
+        self.server.answers["devices"] = page([{
+            "name": "b1/sign", "cell": "b1/gw", "health": "ok", "locks": 0, "pending": 0, "sampled_us": 1, "holds": [], "outputs": [],
+            "tuples": [["\u05d7\u05d3\u05e8", 12, 34], ["a\u202e", 56], ["b", 78]]}])
+        self.show("devices", "78")
+
+        self.assertEqual(self.browser.evaluate(r"""(text => [...text.data.matchAll(/\d/g)].map(({0: digit, index}) => {
+            const range = new Range();
+            range.setStart(text, index);
+            range.setEnd(text, index + 1);
+            return {digit, box: range.getBoundingClientRect()};
+          }).sort((a, b) => Math.round((a.box.top - b.box.top) / 10) || a.box.left - b.box.left).map(one => one.digit).join('')
+        )(document.querySelector('td.code').firstChild)"""), "12345678")
+
+    def test_a_search_finds_each_alarm_of_a_shelving(self):
+        shelving = {"id": "1", "kind": "raised", "subject": "nurse", "by": "bob", "until": None, "why": "drill"}
+        self.server.answers["status"] = status([alarm(number, text) | {"shelved": shelving} for number, text in [(1, "bed one"), (3, "bed six")]], [])
+        self.server.answers["status"]["buildings"][0]["shelvings"] = [shelving]
+        self.show("alarms?search=six", "(?s)Shelved.*bed six")
+
+    def test_a_role_on_part_of_a_building_is_not_told_that_there_are_no_cells(self):
+        self.server.answers |= {"me": OPERATOR | {"roles": ["operator@b1/ward"]}, "cells": page([])}
+        self.show("cells", "No cell is yours to see")
+
     def test_on_a_phone_a_tap_does_not_acknowledge_an_alarm_that_has_just_slid_under_it(self):
         self.browser.emulate("setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)
         self.addCleanup(self.browser.emulate, "clearDeviceMetricsOverride")

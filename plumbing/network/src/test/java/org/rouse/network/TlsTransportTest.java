@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 
 @Timeout(60)
 class TlsTransportTest {
@@ -80,6 +82,21 @@ class TlsTransportTest {
         await(() -> one.renewalsSeen().equals(Map.of(GATEWAY, 2)));
         third.close();
         assertTurnedAway(second);
+    }
+
+    @Test
+    @KnownBug(name = "revocation-gaps", failsWith = "a revoked coordinator is trusted")
+    void aGatewayThatStartsAgainStillShunsARevokedCoordinator() throws Exception {
+        TlsTransport first = renewedGateway(false);
+        first.admitFrom(Map.of(ONE, 1), Map.of());
+        first.close();
+
+        TlsTransport again = renewedGateway(false);
+        again.send(ONE, "box", bytes(1));
+
+        assertThat(atOne.poll(30, TimeUnit.SECONDS))
+                .as("a revoked coordinator is trusted")
+                .isNull();
     }
 
     @Test

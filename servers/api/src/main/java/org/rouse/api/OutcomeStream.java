@@ -232,7 +232,7 @@ final class OutcomeStream {
 
     private void answered(String building, ShardReply reply, ResponseRoom.Lease lease) {
         // Outcomes can come between a token's end and the tick that ends its stream.
-        if (isOver() || RequestGate.hasExpired(call.token()) || !reply.hasDecisions()) {
+        if (isOver() || !tokenIsGood() || !reply.hasDecisions()) {
             lease.release();
             underWay.remove(building);
             if (reply.hasNeedsBytes()) {
@@ -253,6 +253,15 @@ final class OutcomeStream {
             underWay.remove(building);
             ask(building, nextBytes);
         });
+    }
+
+    private boolean tokenIsGood() {
+        try {
+            gate.identify(call.request());
+            return true;
+        } catch (Rejection | UnavailableException ended) {
+            return false;
+        }
     }
 
     /** Every event has the id to go on from just after it, and data, since some clients forget an id that comes alone. */

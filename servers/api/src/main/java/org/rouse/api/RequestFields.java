@@ -28,8 +28,9 @@ final class RequestFields {
     private static final int WHY_CHARS = 1_000;
     private static final int MOST_NAMES = 1_000;
     private static final Set<String> NAMING_FIELDS = Set.of("name", "search", "building", "device", "rule");
-    private static final ObjectReader READER =
-            new ObjectMapper(JsonWriter.FACTORY).reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final ObjectReader READER = new ObjectMapper(JsonWriter.FACTORY)
+            .reader()
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private final JsonNode values;
 
@@ -49,7 +50,7 @@ final class RequestFields {
                 throw Rejection.invalid("the body must be a JSON object with " + known);
             }
             return new RequestFields(values, known);
-        } catch (IOException unreadable) {
+        } catch (IOException | NumberFormatException unreadable) {
             String cause = unreadable instanceof JsonProcessingException json
                     ? json.getOriginalMessage()
                     : unreadable.getMessage();
@@ -135,7 +136,7 @@ final class RequestFields {
     @Nullable
     BigDecimal decimal(String name) {
         JsonNode value = values.path(name);
-        if (value.isNumber() && !(Double.isFinite(value.doubleValue()) && Limits.allows(value.decimalValue()))) {
+        if (value.isNumber() && !Limits.allows(value.decimalValue())) {
             throw Rejection.invalid(name + " has too many digits");
         }
         return value.isNumber() ? value.decimalValue() : null;

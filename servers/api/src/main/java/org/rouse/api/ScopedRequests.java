@@ -125,7 +125,11 @@ final class ScopedRequests {
                 yield request;
             }
             case LOOK_UP, STATUS, WATCH, POINT_VALUES -> request;
-            case DUMP, DISABLE, MEND, RAISE, ROLL, BAR, RENAME_NOTICE, RESTORE_AUDIT, KIND_NOT_SET ->
+            case MEND -> {
+                require(request.getMend().hasReplacementsOf() && readable.isEverywhere(), "do this in", building);
+                yield request;
+            }
+            case DUMP, DISABLE, RAISE, ROLL, BAR, RENAME_NOTICE, RESTORE_AUDIT, KIND_NOT_SET ->
                 throw Rejection.outOfScope(token, "do this");
         };
     }
@@ -187,7 +191,8 @@ final class ScopedRequests {
             case NOT_FOUND -> reply.setNotFound(filter.masked(reply.getNotFound()));
             case MISTAKE -> reply.setMistake(filter.masked(reply.getMistake()));
             case UNAVAILABLE, KEY_REUSED, NEEDS_BYTES, REVOKED -> reply;
-            case MENDED, ROLLED, BARRED, KIND_NOT_SET -> reply.clear();
+            case MENDED -> request.getMend().hasReplacementsOf() ? reply : reply.clear();
+            case ROLLED, BARRED, KIND_NOT_SET -> reply.clear();
         };
     }
 

@@ -27,11 +27,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
+import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.network.Credentials;
 
 class AccessTest extends ApiFixture {
+    @Test
+    void aViewerEverywhereReadsUnitsWhateverOtherRolesItHas() throws Exception {
+        cluster.tokens.put(
+                "night-secret",
+                new TokenGrant(
+                        "night", List.of(ScopedRole.parse("viewer"), ScopedRole.parse("operator@b1")), null, false));
+
+        var answer = send("night", "GET", "/v1/unit?device=b1/fan", "");
+        cluster.asked
+                .take()
+                .answer(ShardReply.newBuilder().setMended(Mended.newBuilder().setReplacements(2)));
+
+        assertThat(answer.get().body()).containsPattern("\"unit\": ?3");
+    }
+
     @Test
     void everyDescribedOperationNeedsTheRoleThatItNames() throws Exception {
         JsonNode paths =

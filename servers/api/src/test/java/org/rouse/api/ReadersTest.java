@@ -55,6 +55,19 @@ class ReadersTest extends ApiFixture {
     }
 
     @Test
+    void aRevokedTokensStreamGetsNoLaterOutcome() throws Exception {
+        cluster.buildings = List.of("küche");
+        try (Stream<String> lines = HTTP.send(request("viewer", "/v1/outcomes").build(), BodyHandlers.ofLines())
+                .body()) {
+            FakeCoordinator.Asked waiting = cluster.asked.take();
+            cluster.tokens.remove("viewer-secret");
+            waiting.answer(page(9, 0, 2));
+
+            assertThat(lines.filter(line -> line.startsWith("event:"))).containsExactly("event: error");
+        }
+    }
+
+    @Test
     void aReaderThatResumesGetsABuildingThatItsIdLacksFromTheFirstOutcome() throws Exception {
         cluster.buildings = List.of("küche", "new");
         HttpRequest resume = request("viewer", "/v1/outcomes")

@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
@@ -106,6 +108,17 @@ class RouteScopesTest extends ApiFixture {
 
     static Stream<String> refusals() {
         return routes().filter(line -> line.matches(".* (whole|filtered .+)"));
+    }
+
+    @Test
+    @KnownBug(name = "scope-leaks-text", failsWith = "b1/secret-ward")
+    void anOutcomeNamesNoZoneOutsideItsReadersScope() {
+        TokenGrant reader = new TokenGrant("nurse", List.of(ScopedRole.parse("viewer@b1/ward")), null, false);
+        Decision.Builder firing = Decision.newBuilder().setRule("smoke:b1/secret-ward");
+        firing.addOpsBuilder().setBag("b1/ward/fan");
+
+        assertThat(new ScopeFilter(reader, cluster).trimmed(firing.build()).toString())
+                .doesNotContain("secret");
     }
 
     @Test

@@ -36,6 +36,20 @@ class TransactionRoutesTest extends ApiFixture {
             new Entry(Long.MIN_VALUE, Tuple.of(Value.of("a\"\n€"), Value.of(EXACT), Value.of(7), Value.of(true)));
 
     @Test
+    void aSetpointKeepsAllItsDigitsOrIsRefused() throws Exception {
+        String order = "{\"key\": \"k\", \"name\": \"b1/share\", \"why\": \"w\", \"value\": %s}";
+        var unused = send("operator", "POST", "/v1/settings", order.formatted("0.333333333333333333"));
+        assertThat(cluster.asked.take().request().getSubmit().getLines()).endsWith(" 0.333333333333333333)");
+
+        for (String tooLong : List.of("0." + "3".repeat(22), "1e400", "1e-400", "1e99999999999")) {
+            assertThat(send("operator", "POST", "/v1/settings", order.formatted(tooLong))
+                            .get()
+                            .statusCode())
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
     void aTransactionGoesToItsFirstBuildingAndItsAnswerKeepsEveryDigit() throws Exception {
         String lines = "rd clock (\"hour\", _)\nget b2/x (_, _, _, _)\nput b1/fan (\"speed\", 1)";
         var answer = client("operator").submitAsync(new Transaction("k/1 ü", lines, Duration.ofSeconds(2), "comfort"));

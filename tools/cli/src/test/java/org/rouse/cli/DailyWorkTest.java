@@ -81,7 +81,10 @@ class DailyWorkTest {
                 .containsPattern("90\\) +client +manual +yes")
                 .containsPattern("70\\) +client +normal +no .* its release");
 
-        assertThat(rouse("holds", damper, "--release", "client").out()).contains("Released 2 of the 2 holds");
+        assertThat(rouse("holds", damper, "--release", "client", "--why", "she has left")
+                        .out())
+                .contains("Released 2 of the 2 holds");
+        assertThat(rouse("audit", damper).out()).contains("she has left");
         assertThat(rouse("why", damper).out()).doesNotContain("is held");
     }
 
@@ -112,6 +115,17 @@ class DailyWorkTest {
         while (!rouse("alarms").out().contains("look at the fan")) {
             Thread.sleep(100);
         }
+        for (String bad : List.of("--unshelve=3", "--shelve=b02:1 --for=soon", "--shelve=3 --for=1h --why=x")) {
+            assertThat(rouse((Object[]) ("alarms --acknowledge b02:1 " + bad).split(" ", -1))
+                            .code())
+                    .isEqualTo(2);
+            assertThat(rouse("alarms").out()).as(bad).contains("look at the fan");
+        }
+        assertThat(rouse("alarms", "--shelve=b02:1", "--for=1h", "--why=x", "--unshelve=b02:x")
+                        .code())
+                .isEqualTo(1);
+        assertThat(rouse("status").out()).containsPattern("look at the fan.*\\(shelved\\)");
+        assertThat(rouse("alarms", "--unshelve=b02:1").code()).isZero();
         assertThat(rouse("alarms", "--acknowledge", "b02:1").out()).doesNotContain("look at the fan");
         assertThat(rouse("rollback").out()).contains("Version 3", "version 1");
         assertThat(rouse("rollback", "--list").out()).contains("a trial", "back to version 1");

@@ -15,9 +15,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the stream of outcomes from one server to the next. An event is held until its id, which follows it and is where the next connection resumes, so a broken stream repeats none.
+ * Follows the stream of outcomes from one server to the next. An event is held until the end of its id, which follows it and is where the next connection resumes, so a broken stream repeats none.
  */
 final class OutcomeReader {
     private static final Duration SILENCE = Duration.ofSeconds(5);
@@ -72,7 +73,7 @@ final class OutcomeReader {
         hasOpened = true;
         List<BooleanSupplier> held = new ArrayList<>();
         String event = "";
-        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        for (String line = wholeLine(lines); line != null; line = wholeLine(lines)) {
             if (Thread.currentThread().isInterrupted()) {
                 return false;
             }
@@ -105,6 +106,18 @@ final class OutcomeReader {
             }
         }
         return true;
+    }
+
+    /** Null at the end, even in mid-line. A proxy may pass a cut on as a clean end. */
+    private static @Nullable String wholeLine(BufferedReader lines) throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int next = lines.read(); next != '\n'; next = lines.read()) {
+            if (next < 0) {
+                return null;
+            }
+            line.append((char) next);
+        }
+        return line.toString();
     }
 
     /** The other buildings' outcomes go on coming while it looks. */

@@ -109,7 +109,7 @@ function buttons(alarm, {buildings}) {
 
 function shelf(cluster, fits) {
   const rows = cluster.buildings.flatMap(({name, alarms: open, shelvings = []}) => shelvings.map(one =>
-    ({...one, building: name, text: open.find(alarm => alarm.shelved?.id === one.id)?.text ?? 'not open now'})))
+    ({...one, building: name, text: open.filter(alarm => alarm.shelved?.id === one.id).map(({text}) => text).join('; ') || 'not open now'})))
     .filter(one => fits(`${one.kind} ${one.subject} ${one.text}`));
   return rows.length > 0 && card('Shelved', table([
     ['Subject', one => [badge(one.kind), ' ', one.subject]],

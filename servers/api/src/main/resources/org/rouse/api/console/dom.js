@@ -2,12 +2,23 @@
 
 const SHAPES = new Set(['svg', 'g', 'line', 'rect', 'circle', 'path', 'text', 'title']);
 
+const DIRECTION_CONTROLS = /\p{Bidi_Control}/gu;
+const RIGHT_TO_LEFT = /[\u0590-\u08FF\uFB1D-\uFDFF\uFE70-\uFEFC\u{10800}-\u{10FFF}\u{1E800}-\u{1EFFF}]/u;
+const LEFT_TO_RIGHT_MARK = '\u200E';
+
+/** Keeps a user's words from reordering what stands beside them, such as the later fields of a tuple. */
+function keptInOrder(text) {
+  const harmless = text.replace(DIRECTION_CONTROLS, '\uFFFD');
+  return RIGHT_TO_LEFT.test(harmless) ? harmless.replace(/(?=["(])|$/g, LEFT_TO_RIGHT_MARK) : harmless;
+}
+
 export function tag(name, attributes, ...children) {
   const element = SHAPES.has(name)
     ? document.createElementNS('http://www.w3.org/2000/svg', name)
     : document.createElement(name);
   Object.entries(attributes).forEach(([key, value]) => element.setAttribute(key, value));
-  element.append(...children.flat(Infinity).filter(child => ![null, undefined, false, ''].includes(child)));
+  element.append(...children.flat(Infinity).filter(child => ![null, undefined, false, ''].includes(child))
+    .map(child => typeof child === 'string' ? keptInOrder(child) : child));
   return element;
 }
 

@@ -6,6 +6,7 @@ import {badge, card, link, note, searchLink, tag} from './dom.js';
 import {count, duration} from './format.js';
 import {forgotten, missing, nothingListed} from './list.js';
 import {cellColumns} from './lists.js';
+import {maySee, noCells} from './person.js';
 import {steady, table} from './table.js';
 import {drawTimeline} from './timeline.js';
 
@@ -33,6 +34,9 @@ async function recentTimeline() {
 const isBlind = ({buildings, cut_off: isCutOff}, {missing}) =>
   buildings.length > 0 ? buildings.every(({name, leader}) => leader === null || missing.includes(name)) : isCutOff;
 
+/** Waits are counted for whole buildings. */
+const seesNoWaits = ({buildings}) => buildings.length > 0 && !buildings.some(({name}) => maySee(name));
+
 function tiles(status, waits) {
   const led = status.buildings.filter(building => building.leader !== null);
   const sum = field => led.reduce((total, building) => total + building[field], 0);
@@ -41,7 +45,8 @@ function tiles(status, waits) {
   const ok = led.reduce((total, building) => total + building.health.ok, 0);
   const alarms = openAlarms(status).length;
   const span = waits.new_leaders.length === 0 ? 'in 5 min' : 'since leaders took over';
-  const where = waits.missing.length > 0 ? ' where there is a leader' : '';
+  const where = waits.missing.length > 0 ? ' where there is a leader'
+    : status.buildings.every(({name}) => maySee(name)) ? '' : ' in your whole buildings';
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
     tile('failures to spare', count(status.failures_to_spare), status.failures_to_spare === 0),
@@ -52,7 +57,8 @@ function tiles(status, waits) {
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
-    isBlind(status, waits) ? tile('aborted', UNKNOWN, true)
+    seesNoWaits(status) ? tile('waits and aborts', 'not yours to see')
+      : isBlind(status, waits) ? tile('aborted', UNKNOWN, true)
       : tile(`aborted of ${count(waits.aborted + waits.committed)} ${span}${where}`, count(waits.aborted)));
 }
 
@@ -72,7 +78,8 @@ export const health = {
       tiles(status, waits),
       card('The wait', note('From the sample that set a rule off until its last device acted, with any aborted attempts '
         + 'between. A firing counts once all its devices have confirmed, which may take some seconds.'),
-        isBlind(status, waits) ? note('No building has answered, so the waits are unknown.') : waitChart(waits.intervals), forgotten(waits)),
+        seesNoWaits(status) ? note('Seeing the waits takes a role on a whole building.')
+          : isBlind(status, waits) ? note('No building has answered, so the waits are unknown.') : waitChart(waits.intervals), forgotten(waits)),
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],
@@ -86,7 +93,7 @@ export const health = {
         ], status.buildings, status.cut_off ? 'This coordinator knows of no site.' : 'No site has been applied.')),
         tag('div', {class: 'stack'},
           card(tag('a', {href: '#cells'}, 'Busiest cells'),
-            table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), nothingListed(cells, 'The site has no cells.'), 'steady')),
+            table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), nothingListed(cells, noCells()), 'steady')),
           card('Coordinators', table([
             ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
             ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],

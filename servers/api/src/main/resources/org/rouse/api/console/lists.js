@@ -2,6 +2,7 @@ import {releaseButton} from './commands.js';
 import {badge, link, searchLink, tag} from './dom.js';
 import {ago, between, clock, count, percent, tuple} from './format.js';
 import {list} from './list.js';
+import {noCells} from './person.js';
 import {pastDecisions} from './recalled.js';
 import {cause} from './timeline.js';
 
@@ -124,7 +125,7 @@ export const cells = list({
   path: 'cells',
   hint: 'Cell or gateway',
   columns: () => cellColumns,
-  ifEmpty: 'The site has no cells.',
+  ifEmpty: noCells,
   about: 'Those without a gateway first, then the busiest. Channel use is the share of the last ten seconds or so for '
     + 'which the gateway reckons that the cell\'s data channel was busy. Above 60%, firings queue behind each other.',
 });

@@ -11,6 +11,10 @@ export const isWithin = (name, zone) => name === zone || name.startsWith(`${zone
 const rolesAt = name => (me?.roles ?? []).map(grant => grant.split('@'))
   .filter(([, zone]) => zone === undefined || isWithin(name, zone)).map(([role]) => role);
 
+export const maySee = name => rolesAt(name).length > 0;
+
+export const noCells = () => maySee('') ? 'The site has no cells.' : 'No cell is yours to see. That takes a role on its whole building.';
+
 export const mayOperate = name => rolesAt(name).some(role => role !== 'viewer');
 
 /** Plain tokens share the owner "client", under which one operator's override would replace another's. */

@@ -16,6 +16,10 @@ public final class WhyOption {
     private String why;
 
     public RouseClient client(ClusterOptions cluster) throws IOException {
-        return cluster.client().because(why).byHand();
+        return givenTo(cluster.client());
+    }
+
+    public RouseClient givenTo(RouseClient client) {
+        return client.because(why).byHand();
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ActiveHolds;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
@@ -50,9 +51,12 @@ public final class HoldsCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
+    @Mixin
+    private WhyOption why;
+
     @Override
     public Integer call() throws IOException {
-        RouseClient client = cluster.client();
+        RouseClient client = why.client(cluster);
         ActiveHolds found = ActiveHolds.of(client, String.join(" ", words));
         boolean done = owner == null ? list(found.holds()) : release(client, found.holds(), owner);
         if (!found.missing().isEmpty()) {

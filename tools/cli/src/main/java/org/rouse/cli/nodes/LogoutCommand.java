@@ -5,6 +5,7 @@ import java.net.HttpURLConnection;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RejectedException;
@@ -21,6 +22,9 @@ public final class LogoutCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
+    @Mixin
+    private WhyOption why;
+
     @Override
     public Integer call() throws IOException {
         String session = Credentials.readSession(cluster.folder());
@@ -30,7 +34,7 @@ public final class LogoutCommand implements Callable<Integer> {
         // Even if the cluster cannot be told, the next person at this machine must not have the session.
         Credentials.deleteSession(cluster.folder());
         try {
-            cluster.clientWith(session).signOut();
+            why.givenTo(cluster.clientWith(session)).signOut();
         } catch (RejectedException refusal) {
             if (refusal.status() != HttpURLConnection.HTTP_UNAUTHORIZED) {
                 throw refusal;

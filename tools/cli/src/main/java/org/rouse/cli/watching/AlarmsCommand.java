@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
@@ -97,39 +98,64 @@ public final class AlarmsCommand implements Callable<Integer> {
         if ((toShelve == null) != (time == null)) {
             throw Exit.badInput("--shelve and --for go together, as in --shelve b01:3 --for 8h --why TEXT");
         }
-        if (id != null) {
-            client.acknowledge(building(id), number(id));
+        Webhook webhook = url == null ? null : webhook(url);
+        List<Runnable> orders = orders(client);
+        if (!routes.isEmpty() && webhook == null) {
+            String strange = strangeRoute(client.status());
+            if (!strange.isEmpty()) {
+                throw Exit.badInput(strange);
+            }
         }
-        if (toShelve != null && time != null) {
-            client.shelve(building(toShelve), number(toShelve), WrittenDurations.ofOption(time));
+        for (int done = 0; done < orders.size(); done++) {
+            try {
+                orders.get(done).run();
+            } catch (RejectedException refusal) {
+                if (done == 0) {
+                    throw refusal;
+                }
+                output.progress(
+                        "Only " + done + " of the " + orders.size() + " changes went through: " + refusal.getMessage());
+                return Exit.FAILED;
+            }
         }
-        if (toUnshelve != null) {
-            client.unshelve(building(toUnshelve), number(toUnshelve));
-        }
-        if (url != null) {
-            forward(
-                    cluster.serviceClient().withPatience(CLUSTER_PATIENCE),
-                    new Webhook(
-                            new WebhookReceiver(
-                                    url,
-                                    headers == null
-                                            ? List.of()
-                                            : new String(Files.readAllBytes(headers), UTF_8)
-                                                    .lines()
-                                                    .toList(),
-                                    WEBHOOK_PATIENCE),
-                            this::isRouted));
+        if (webhook != null) {
+            forward(cluster.serviceClient().withPatience(CLUSTER_PATIENCE), webhook);
         }
         Status status = client.status();
-        if (!strangeRoute(status).isEmpty()) {
-            throw Exit.badInput(strangeRoute(status));
-        }
         AlarmListing listing = AlarmListing.of(
                 new AlarmWatch()
                         .read(status).values().stream().filter(this::isRouted).toList(),
                 status);
         output.result(listing, listing::text);
         return Exit.FINE;
+    }
+
+    /** All are read before any is sent, so that bad input changes nothing. */
+    private List<Runnable> orders(RouseClient client) {
+        List<Runnable> orders = new ArrayList<>();
+        if (id != null) {
+            orders.add(order(id, client::acknowledge));
+        }
+        if (toShelve != null && time != null) {
+            Duration length = WrittenDurations.ofOption(time);
+            orders.add(order(toShelve, (building, number) -> client.shelve(building, number, length)));
+        }
+        if (toUnshelve != null) {
+            orders.add(order(toUnshelve, client::unshelve));
+        }
+        return orders;
+    }
+
+    private static Runnable order(String alarm, BiConsumer<String, String> change) {
+        String building = building(alarm);
+        return () -> change.accept(building, number(alarm));
+    }
+
+    private Webhook webhook(String receiver) throws IOException {
+        List<String> lines = headers == null
+                ? List.of()
+                : new String(Files.readAllBytes(headers), UTF_8).lines().toList();
+        return new Webhook(new WebhookReceiver(receiver, lines, WEBHOOK_PATIENCE), this::isRouted);
     }
 
     private boolean isRouted(OpenAlarm alarm) {

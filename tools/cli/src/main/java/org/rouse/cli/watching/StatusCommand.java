@@ -131,8 +131,8 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         alarms.stream()
                 .limit(ALARMS_SHOWN)
-                .forEach(alarm ->
-                        notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.story()));
+                .forEach(alarm -> notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.story()
+                        + (alarm.shelved() == null ? "" : " (shelved)")));
         if (alarms.size() > ALARMS_SHOWN) {
             notes.append("\n" + Output.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
         }
