@@ -115,18 +115,25 @@ class DailyWorkTest {
         while (!rouse("alarms").out().contains("look at the fan")) {
             Thread.sleep(100);
         }
-        for (String bad : List.of("--unshelve=3", "--shelve=b02:1 --for=soon", "--shelve=3 --for=1h --why=x")) {
-            assertThat(rouse((Object[]) ("alarms --acknowledge b02:1 " + bad).split(" ", -1))
+        String id = rouse("alarms")
+                .out()
+                .lines()
+                .filter(line -> line.contains("look at the fan"))
+                .findFirst()
+                .orElseThrow()
+                .replaceFirst(" .*", "");
+        for (String bad : List.of("--unshelve=3", "--shelve=" + id + " --for=soon", "--shelve=3 --for=1h --why=x")) {
+            assertThat(rouse((Object[]) ("alarms --acknowledge " + id + " " + bad).split(" ", -1))
                             .code())
                     .isEqualTo(2);
-            assertThat(rouse("alarms").out()).as(bad).contains("look at the fan");
+            assertThat(rouse("alarms").out()).as(bad).containsPattern("active .* look at the fan");
         }
-        assertThat(rouse("alarms", "--shelve=b02:1", "--for=1h", "--why=x", "--unshelve=b02:x")
+        assertThat(rouse("alarms", "--shelve", id, "--for=1h", "--why=x", "--unshelve=b02:x")
                         .code())
                 .isEqualTo(1);
         assertThat(rouse("status").out()).containsPattern("look at the fan.*\\(shelved\\)");
-        assertThat(rouse("alarms", "--unshelve=b02:1").code()).isZero();
-        assertThat(rouse("alarms", "--acknowledge", "b02:1").out()).doesNotContain("look at the fan");
+        assertThat(rouse("alarms", "--unshelve", id).code()).isZero();
+        assertThat(rouse("alarms", "--acknowledge", id).out()).contains("look at the fan (acknowledged by admin");
         assertThat(rouse("rollback").out()).contains("Version 3", "version 1");
         assertThat(rouse("rollback", "--list").out()).contains("a trial", "back to version 1");
         assertThat(rouse("why", "now").code()).isNotZero();
