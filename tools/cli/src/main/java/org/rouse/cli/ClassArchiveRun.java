@@ -71,7 +71,7 @@ public final class ClassArchiveRun {
         server.createContext("/", exchange -> {
             try (exchange) {
                 // A site's summary counts the buildings that a status lists.
-                byte[] answer = (exchange.getRequestURI().getPath().equals("/v1/site") ? "{}" : ANSWER)
+                byte[] answer = (exchange.getRequestURI().getPath().equals("/v1/site") ? "{\"changed\": true}" : ANSWER)
                         .getBytes(StandardCharsets.UTF_8);
                 exchange.getRequestBody().readAllBytes();
                 exchange.sendResponseHeaders(200, answer.length);
