@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.peers.PeerSurvey;
@@ -56,9 +57,9 @@ record Witnesses(Group.Node node, PeerSurvey census) {
                 .filter(peer -> !peer.equals(node.transport().self()))
                 .toList();
         node.peers().visit(others);
+        Map<String, Heartbeat> heard = census.kin();
         long informed = others.stream()
-                .map(census.kin()::get)
-                .filter(beat -> beat != null && beat.getDirectoryVersion() >= directoryVersion)
+                .filter(peer -> heard.getOrDefault(peer, Heartbeat.getDefaultInstance()).getDirectoryVersion() >= directoryVersion)
                 .count();
         return others.isEmpty() || informed > others.size() / 2;
     }
