@@ -59,7 +59,9 @@ record Witnesses(Group.Node node, PeerSurvey census) {
         node.peers().visit(others);
         Map<String, Heartbeat> heard = census.kin();
         long informed = others.stream()
-                .filter(peer -> heard.getOrDefault(peer, Heartbeat.getDefaultInstance()).getDirectoryVersion() >= directoryVersion)
+                .filter(peer ->
+                        heard.getOrDefault(peer, Heartbeat.getDefaultInstance()).getDirectoryVersion()
+                                >= directoryVersion)
                 .count();
         return others.isEmpty() || informed > others.size() / 2;
     }
