@@ -6,12 +6,12 @@
 
 **Cause.** A `let` is written out where its name stands, so the trigger saw `do` use `?temp`.
 
-**Fix.** A plan lists the rules that have a `let`. For those, `UsedValues` compares each whole expression, and the truth of each `if`, that the match alone decides. The mark still holds the readings. Rules that only watch use it too.
+**Fix.** A plan lists the variables that a rule's actions reach only through a `let`. When only those have changed, `UsedValues` compares what the actions work out from them. The mark still holds the readings. Rules that only watch use it too.
 
-The first version did this for every rule, and needed no list. `no-match-forgotten` caught it in `soak`: `put fan (min(abs(?x), 2))` names the reading, and is promised a firing for each.
+The first version did this for every rule, and needed no list. `no-match-forgotten` caught it in `soak`: `put fan (min(abs(?x), 2))` names the reading, and is promised a firing for each. The second listed whole rules, and the same check caught `let ?level = setpoint a/wanted`.
 
 **Passed over.** Keeping the `let` in the compiled rule. A rule is known by that text, so each such rule would have fired again at the upgrade.
 
-**Cost.** A new field of cluster version 5, so an upgraded site gets the fix at its next `apply`. In a rule with a `let`, an expression that is written in place counts by its value too.
+**Cost.** A new field of cluster version 5, so an upgraded site gets the fix at its next `apply`. A `let` that changes without changing any expression that it stands in, as in `?hot or ?wet`, does not fire the rule either.
 
 **Test.** `UnchangedValueTest`, and `SequenceEditsTest.aReadingFiresARuleAgainIfItsActionsNameItAndNotIfTheyNameAnUnchangedLet`.

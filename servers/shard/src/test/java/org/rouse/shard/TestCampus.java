@@ -373,9 +373,6 @@ final class TestCampus implements ShardHost {
             Rule rule = RuleText.parseRule(text);
             if (building.equals(rule.home())) {
                 plan.addRules(RuleText.print(rule));
-                if (text.contains("let ?") && clusterVersion >= 5) {
-                    plan.addRulesWithLets(rule.name());
-                }
                 if (crowd > 0 && rule.priority() == Priority.SAFETY) {
                     plan.addSafetyRulesBuilder()
                             .setName(rule.name())

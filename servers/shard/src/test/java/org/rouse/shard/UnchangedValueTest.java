@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.RuleFile;
+import org.rouse.rules.RuleText;
 
 /** A new reading fires a rule again only if it changes what the actions use. */
 class UnchangedValueTest {
@@ -21,8 +24,8 @@ class UnchangedValueTest {
             """)
     void aRuleFiresOnceForEachChangeOfWhatItsActionsUseWhoeverLeads(String let, String actions, int firings) {
         String body = "when; rd a/co2 (\"v\", ?t > 10); let ?x = " + let + "; do; " + actions + "; end";
-        TestCampus campus = new TestCampus("rule acts; " + body);
-        TestCampus watched = new TestCampus("rule watches; watch only; " + body);
+        TestCampus campus = campus("acts", body);
+        TestCampus watched = campus("watches", "watch only; " + body);
         for (long reading : new long[] {20, 21, 22, 30, 31, 20}) {
             watched.gateway("a").sample("a/co2", reading);
             watched.pass(2_000);
@@ -34,5 +37,15 @@ class UnchangedValueTest {
 
         assertThat(campus.outcomes("acts")).hasSize(firings).containsOnly(Outcome.COMMITTED);
         assertThat(watched.decisions).hasSize(firings).allMatch(record -> record.getReason() == Reason.WATCHING);
+    }
+
+    private static TestCampus campus(String name, String body) {
+        RuleFile.RuleTemplate written =
+                RuleFile.parse("rule " + name + "; " + body).rules().get(0);
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder().addRules(RuleText.print(written.rule()));
+        plan.addLetInputsBuilder().setRule(name).addAllVariables(written.letInputs());
+        TestCampus campus = new TestCampus();
+        campus.installWith(plan);
+        return campus;
     }
 }

@@ -73,12 +73,14 @@ class SequenceEditsTest {
         Workshop shop = new Workshop(folder);
         shop.apply(shop.edited(PLACE, """
                 rule named for device d in b1/co*; when; rd {d} ("ppm", ?n); let ?high = ?n > 800; do; put b1/notes (?high); end
+                rule tally; when; let ?worst = round(max of b1/co* ("ppm") / 10000); do; put b1/purges (?worst); end
                 rule direct; when; rd b1/co2 ("ppm", ?n); do; put b2/notes (min(?n, 1)); end
                 """ + PLACE));
         shop.sample("b1/co2", "ppm", 500);
         shop.sample("b1/co2", "ppm", 900);
 
         assertThat(shop.tuples("b1/notes")).containsExactly("(false)", "(true)");
+        assertThat(shop.tuples("b1/purges")).hasSize(1);
         assertThat(shop.tuples("b2/notes")).hasSize(3);
     }
 

@@ -1,11 +1,13 @@
 package org.rouse.rules;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code let} lines and the lookups of one rule or transaction. A {@code let} is written out wherever its name stands. */
@@ -30,6 +32,36 @@ final class Definitions {
 
     Set<String> names() {
         return lets.keySet();
+    }
+
+    /** The variables that these lines use only inside a {@code let} that works something out. */
+    Set<String> onlyInLets(List<Line> lines) {
+        Set<Expression> named = lets.values().stream().map(Let::value).collect(Collectors.toSet());
+        Set<String> variables = new HashSet<>();
+        lines.forEach(line -> variables.addAll(Expression.variablesOf(line.expressions())));
+        for (Line line : lines) {
+            variables.removeAll(line instanceof Line.Seek ? line.variables() : Set.of());
+            if (named.stream().noneMatch(let -> onlyTests(line, let))) {
+                line.expressions().forEach(expression -> removeDirect(expression, named, variables));
+            }
+        }
+        return Set.copyOf(variables);
+    }
+
+    /** The line {@code if ?hot} has become the comparison that the name stands for. */
+    private static boolean onlyTests(Line line, Expression let) {
+        return line instanceof Line.If test
+                && let instanceof Expression.Operation comparison
+                && comparison.operator().relation() == test.relation()
+                && comparison.operands().equals(test.expressions());
+    }
+
+    private static void removeDirect(Expression expression, Set<Expression> named, Set<String> variables) {
+        if (!(expression instanceof Expression.Operation operation)) {
+            variables.removeAll(expression.variables());
+        } else if (!named.contains(operation)) {
+            operation.operands().forEach(operand -> removeDirect(operand, named, variables));
+        }
     }
 
     void define(String name, Expression value, int operations) {

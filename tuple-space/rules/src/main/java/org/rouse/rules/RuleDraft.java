@@ -287,7 +287,8 @@ final class RuleDraft {
                 Map.copyOf(definitions.lookups),
                 dwellLabel,
                 needsVersion4,
-                !definitions.names().isEmpty(),
+                definitions.onlyInLets(
+                        rule.lines().subList(when.size(), rule.lines().size())),
                 withoutVotes);
     }
 

@@ -2,6 +2,7 @@ package org.rouse.rules;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Tuple;
@@ -40,6 +41,7 @@ public record RuleFile(
      * @param lookups by their variables
      * @param dwellLabel the label that gives the time of {@code when for}, if one does
      * @param needsVersion4 whether a coordinator of an earlier cluster version could not read it
+     * @param letInputs the variables that its actions use only through a {@code let}
      * @param withoutVotes whether it says that it may change other bags together with an actuator that cannot vote
      */
     public record RuleTemplate(
@@ -51,7 +53,7 @@ public record RuleFile(
             Map<String, Lookup> lookups,
             Lookup.@Nullable Label dwellLabel,
             boolean needsVersion4,
-            boolean hasLets,
+            Set<String> letInputs,
             boolean withoutVotes) {}
 
     /** A {@code never}, with placeholders and globs in its names. */

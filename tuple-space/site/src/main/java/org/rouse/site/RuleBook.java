@@ -41,7 +41,7 @@ final class RuleBook {
     private final LabelValues labels;
     private final DerivedBagBook derived;
     private final Set<String> needingVersion4 = new HashSet<>();
-    private final Set<String> withLets = new HashSet<>();
+    private final Map<String, Set<String>> letInputs = new HashMap<>();
     private final List<StoreBag> bags = new ArrayList<>();
     private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
@@ -102,8 +102,8 @@ final class RuleBook {
         return needingVersion4;
     }
 
-    Set<String> withLets() {
-        return withLets;
+    Map<String, Set<String>> letInputs() {
+        return letInputs;
     }
 
     List<Interlock> interlocks() {
@@ -240,8 +240,8 @@ final class RuleBook {
                     written.acrossSites(),
                     written.period(),
                     written.watchOnly()));
-            if (template.hasLets()) {
-                withLets.add(name);
+            if (!template.letInputs().isEmpty()) {
+                letInputs.put(name, template.letInputs());
             }
             if (template.needsVersion4()) {
                 checkSettled(rules.get(rules.size() - 1), numbers, file, template.line());

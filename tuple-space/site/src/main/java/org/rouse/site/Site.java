@@ -26,7 +26,7 @@ public final class Site {
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
     private final Set<String> needingVersion4;
-    private final Set<String> withLets;
+    private final Map<String, Set<String>> letInputs;
     private final ZoneId timeZone;
     private final Retention retention;
     private final List<AlarmLimit> alarmLimits;
@@ -44,7 +44,7 @@ public final class Site {
             List<Rule> rules,
             List<Interlock> interlocks,
             Set<String> needingVersion4,
-            Set<String> withLets,
+            Map<String, Set<String>> letInputs,
             ZoneId timeZone,
             Retention retention,
             List<AlarmLimit> alarmLimits,
@@ -57,7 +57,7 @@ public final class Site {
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
         this.needingVersion4 = Set.copyOf(needingVersion4);
-        this.withLets = Set.copyOf(withLets);
+        this.letInputs = Map.copyOf(letInputs);
         this.timeZone = timeZone;
         this.retention = retention;
         this.alarmLimits = alarmLimits;
@@ -102,7 +102,7 @@ public final class Site {
                         .filter(interlock -> names.contains("interlock " + interlock.name()))
                         .toList(),
                 needingVersion4,
-                withLets,
+                letInputs,
                 timeZone,
                 retention,
                 alarmLimits.stream()
@@ -122,7 +122,7 @@ public final class Site {
                 otherRules,
                 otherInterlocks,
                 needingVersion4,
-                withLets,
+                letInputs,
                 timeZone,
                 retention,
                 alarmLimits,
@@ -176,9 +176,9 @@ public final class Site {
         return !needingVersion4.isEmpty() && needingVersion4.contains(bag.name());
     }
 
-    /** Whether the rule was written with a {@code let}, which its lines no longer show. */
-    public boolean hasLets(Rule rule) {
-        return withLets.contains(rule.name());
+    /** The variables that the rule's actions use only through a {@code let}, which its lines no longer show. */
+    public Set<String> letInputs(Rule rule) {
+        return letInputs.getOrDefault(rule.name(), Set.of());
     }
 
     public List<Interlock> interlocks() {

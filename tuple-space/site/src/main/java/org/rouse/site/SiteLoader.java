@@ -110,7 +110,7 @@ public final class SiteLoader {
                 book.rules(),
                 book.interlocks(),
                 book.needingVersion4(),
-                book.withLets(),
+                book.letInputs(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 settings.retention(),
                 alarms.limits(),

@@ -137,7 +137,7 @@ final class TemplateTurn {
                 lookups,
                 template.dwellLabel() == null ? null : label(template.dwellLabel(), template.line()),
                 template.needsVersion4(),
-                template.hasLets(),
+                template.letInputs(),
                 template.withoutVotes());
     }
 

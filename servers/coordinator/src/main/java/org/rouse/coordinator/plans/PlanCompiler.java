@@ -256,8 +256,11 @@ public final class PlanCompiler {
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);
             }
-            if (site.hasLets(rule) && !rule.isLoop() && clusterVersion >= 5) {
-                plan(home).addRulesWithLets(rule.name());
+            if (!site.letInputs(rule).isEmpty() && !rule.isLoop() && clusterVersion >= 5) {
+                plan(home)
+                        .addLetInputsBuilder()
+                        .setRule(rule.name())
+                        .addAllVariables(new TreeSet<>(site.letInputs(rule)));
             }
             if (site.needsVersion4(rule)) {
                 plan(home).setHasSequences(true);

@@ -66,7 +66,7 @@ final class WatchingRule extends LoggedRule {
             timer = context.agenda().after(disabled.getUntilSteadyUs() - nowUs, this::reviewSoon);
         }
         if ((recordedWith != null
-                        && used.areSame(recordedWith, values, context.plan().hasLets(rule)))
+                        && used.areSame(recordedWith, values, context.plan().letInputs(rule)))
                 || !mayAct()
                 || leftLying.size() >= MOST_LEFT_LYING) {
             return;

@@ -164,8 +164,9 @@ final class MatchTrigger extends Trigger {
     }
 
     private boolean givesTheSame(Mark commit, TupleData signature) {
+        List<String> letInputs = context.plan().letInputs(rule);
         return commit.getSignature().equals(signature)
-                || (context.plan().hasLets(rule) && new UsedValues(rule).areSame(firedWith(commit), pinned, true));
+                || (!letInputs.isEmpty() && new UsedValues(rule).areSame(firedWith(commit), pinned, letInputs));
     }
 
     /** Settles on the values that the actions use, and cancels a firing that has others. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.LetInputs;
 import org.rouse.messages.proto.LimitSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
@@ -34,7 +35,7 @@ public final class Plan {
     private final BagMap<DeviceSpec> devices = new BagMap<>();
     private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
-    private final Set<String> withLets;
+    private final Map<String, List<String>> letInputs;
     private final Set<String> stores;
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
@@ -86,7 +87,8 @@ public final class Plan {
         source.getBagsList().stream()
                 .filter(StoreBagSpec::hasDerivation)
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
-        withLets = Set.copyOf(source.getRulesWithLetsList());
+        letInputs = source.getLetInputsList().stream()
+                .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
         limits = source.getLimitsList().stream().collect(Collectors.groupingBy(LimitSpec::getDevice));
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
@@ -156,8 +158,8 @@ public final class Plan {
         return health;
     }
 
-    public boolean hasLets(Rule rule) {
-        return withLets.contains(rule.name());
+    public List<String> letInputs(Rule rule) {
+        return letInputs.getOrDefault(rule.name(), List.of());
     }
 
     public List<LimitSpec> limitsOn(String device) {

@@ -2,6 +2,7 @@ package org.rouse.rules.matching;
 
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,9 +15,8 @@ import org.rouse.rules.Rule;
 import org.rouse.tuples.Value;
 
 /**
- * What a rule's actions take from its match: the variables that they name. The lines of a rule with {@code let} have each written out, so there
- * it is the value of each whole expression, and the truth of each {@code if}, that the match alone decides. With {@code let ?hot = ?temp > 25},
- * actions that use {@code ?hot} do not use the reading.
+ * What a rule's actions take from its match. That is each variable that they name. One that they reach only through a {@code let} counts by
+ * what is worked out from it: with {@code let ?hot = ?temp > 25}, actions that use {@code ?hot} do not use the reading.
  */
 public final class UsedValues {
     private final Set<String> matched = new HashSet<>();
@@ -31,15 +31,14 @@ public final class UsedValues {
     }
 
     /** Whether the actions get the same from two sets of bindings. */
-    public boolean areSame(Map<String, Value> one, Map<String, Value> other, boolean hasLets) {
-        if (!hasLets) {
-            return Stream.concat(
-                            expressions.stream().map(Expression::variables),
-                            tests.stream().map(Line::variables))
-                    .flatMap(Set::stream)
-                    .allMatch(variable -> Objects.equals(one.get(variable), other.get(variable)));
-        }
-        return expressions.stream().allMatch(each -> result(each::evaluate, one).equals(result(each::evaluate, other)))
+    public boolean areSame(Map<String, Value> one, Map<String, Value> other, List<String> letInputs) {
+        return Stream.concat(
+                                expressions.stream().map(Expression::variables),
+                                tests.stream().map(Line::variables))
+                        .flatMap(Set::stream)
+                        .allMatch(name -> letInputs.contains(name) || Objects.equals(one.get(name), other.get(name)))
+                && expressions.stream()
+                        .allMatch(each -> result(each::evaluate, one).equals(result(each::evaluate, other)))
                 && tests.stream().allMatch(each -> result(each::holds, one).equals(result(each::holds, other)));
     }
 
