@@ -218,7 +218,7 @@ class MendingTest {
 
         shop.restore(backup);
         shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, false);
-        assertThat(shop.findings()).contains("b1/lamp DIFFERS on 4");
+        assertThat(shop.tuples("b2/notes")).isEmpty();
         shop.resume();
 
         assertThat(shop.tuples("b2/notes")).containsExactly("(1)");

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -72,7 +73,7 @@ class RestoredPartsTest {
         restoreInANewCluster();
         shop.restartLeaderOf("b1");
 
-        assertThat(parts()).containsExactly(APPLIED, DROPPED, DROPPED);
+        assertThat(parts()).containsExactly(APPLIED, PartState.State.PENDING, PartState.State.PENDING);
     }
 
     @Test
@@ -85,6 +86,31 @@ class RestoredPartsTest {
         shop.restore(backup);
 
         assertThat(parts()).containsExactly(APPLIED, APPLIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, b1/notes", "true, b1/notes", "false, b2/notes", "true, b2/notes"})
+    void aStageGoesOnWaitingForTheOneBeforeIt(boolean inANewCluster, String notes) {
+        commitAsPowerFails(
+                "b1/fan", "put b1/fan (\"speed\", 80); then; put b1/door (\"mode\", 3); put " + notes + " (1)");
+        for (int restores = 0; restores < 2; restores++) {
+            if (inANewCluster) {
+                restoreInANewCluster();
+            } else {
+                shop.restore(shop.backUp());
+            }
+            shop.resume();
+            shop.pass(30);
+        }
+        assertThat(shop.moves()).doesNotContain("b1/door 3");
+        assertThat(shop.tuples(notes)).isEmpty();
+
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, false);
+        shop.pass(60);
+
+        assertThat(shop.moves()).containsSubsequence("b1/fan 80", "b1/door 3");
+        assertThat(shop.tuples(notes)).containsExactly("(1)");
+        assertThat(parts()).containsOnly(APPLIED);
     }
 
     /** The device fails between its vote and the decision, which waits for the lamp. */

@@ -83,7 +83,8 @@ final class BackupCheck {
 
     private static void check(Parcel parcel) {
         require(
-                parcel.getNumber() > 0
+                (parcel.getNumber() > 0
+                                || (parcel.getNumber() == 0 && parcel.getStage().getNumber() > 0))
                         && parcel.getOpsCount() > 0
                         && parcel.getOpsList().stream()
                                 .allMatch(op -> op.getVerb() == Verb.PUT

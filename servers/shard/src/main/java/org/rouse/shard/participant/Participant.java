@@ -443,7 +443,10 @@ public final class Participant {
     /** Lets the home forget the commit, so only a leader that is sure to know of every prepared branch may say it. */
     public void reportSettled(TxnId txn) {
         Branch branch = branches.get(txn);
-        if (isForeign(txn) && (branch == null || !branch.prepared)) {
+        // A restore may yet bring back its stages here, and may have brought them back at the home already.
+        if (isForeign(txn)
+                && (branch == null || !branch.prepared)
+                && !context.state().epoch().isHalfRestored()) {
             Settled settled = PendingParts.of(context, txn);
             List<StagedPart> waiting = context.state().staged().waitingIn(txn, settled.getStage());
             context.log()

@@ -18,6 +18,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.Mending;
 import org.rouse.shard.state.Epoch;
+import org.rouse.shard.state.SavedStages;
 import org.rouse.shard.state.ShardState;
 
 /**
@@ -76,6 +77,9 @@ public record RecoveryOrder(
         }
         if (isOutOfTurn(order, epoch.pagesLoaded()) || (order.hasResume() && epoch.isHalfRestored())) {
             return halfRestored(building);
+        }
+        if (!SavedStages.areReadable(order.getLoad())) {
+            return mistake("the backup is damaged: the stages that wait in " + building + " cannot be read");
         }
         for (BuildingImage.Device device : order.getLoad().getDevicesList()) {
             Unit unit = device.getUnit();

@@ -99,7 +99,7 @@ final class BuildingImages {
                 : hold.getOp();
     }
 
-    private static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec, long steadyUs) {
+    static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec, long steadyUs) {
         String name = spec.getName();
         BuildingImage.Device.Builder device = BuildingImage.Device.newBuilder()
                 .setUnit(Unit.newBuilder()

@@ -10,14 +10,17 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.rouse.messages.proto.BuildingImage;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Delivery;
+import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.proto.UnfinishedStages;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
@@ -59,10 +62,12 @@ public final class BuildingMoment {
     /**
      * Makes each commit whole: the prepared branches with these tokens, and what is owed after {@code then}, are saved as
      * carried out. It uses the moment up.
+     *
+     * @param keepsStages whether the image also tells a restore how to take those stages back, and go on with them in their order
      */
-    public Saved save(Set<Long> committed, LongSupplier storeIds) {
+    public Saved save(Set<Long> committed, LongSupplier storeIds, boolean keepsStages) {
         ShardState later = stateSnapshot.revive();
-        UnfinishedParts unfinished = new UnfinishedParts(later);
+        UnfinishedParts unfinished = new UnfinishedParts(later, keepsStages);
         stores.keySet().forEach(bag -> later.shardBags.bags.put(bag, new IndexedBag()));
         for (Prepared branch : List.copyOf(later.prepared.values())) {
             if (committed.contains(branch.getToken())) {
@@ -77,24 +82,48 @@ public final class BuildingMoment {
             }
         }
         List<StagedPart> owed = List.copyOf(later.staged.all());
+        UnfinishedStages.Builder stages = beforeCarryingOut(later, owed);
         later.staged.forgetAll();
-        owed.forEach(part -> carryOut(later, part, storeIds));
-        later.parcels.heldStages().forEach(stage -> later.parcels.release(stage, storeIds.getAsLong()));
+        owed.forEach(part -> stages.addParts(carryOut(later, part, storeIds)));
+        if (!keepsStages) {
+            later.parcels.heldStages().forEach(stage -> later.parcels.release(stage, storeIds.getAsLong()));
+        }
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shardBags.entries(bag)));
         Set<String> kept = later.plan.source().getBagsList().stream()
                 .filter(StoreBagSpec::getKept)
                 .map(StoreBagSpec::getName)
                 .collect(Collectors.toSet());
-        return new Saved(
-                BuildingImages.of(later, steadyUs).setOversight(oversight).build(),
-                stores,
-                kept,
-                unfinished,
-                later.parcels.all());
+        BuildingImage.Builder image = BuildingImages.of(later, steadyUs).setOversight(oversight);
+        if (keepsStages && stages.getPartsCount() + stages.getDeliveriesCount() > 0) {
+            image.setUnfinishedStages(stages.build().toByteString());
+        }
+        return new Saved(image.build(), stores, kept, unfinished, later.parcels.all());
     }
 
-    private void carryOut(ShardState later, StagedPart part, LongSupplier storeIds) {
+    private UnfinishedStages.Builder beforeCarryingOut(ShardState later, List<StagedPart> owed) {
+        UnfinishedStages.Builder stages =
+                UnfinishedStages.newBuilder().setSteadyUs(steadyUs).addAllDeliveries(deliveries);
+        Set<String> saved = new HashSet<>();
+        for (StagedPart part : owed) {
+            DeviceSpec device = later.plan.devices().get(part.getBag());
+            if (device == null) {
+                continue;
+            }
+            if (part.getOpsCount() > 0 && saved.add(part.getBag())) {
+                stages.addDevices(BuildingImages.of(later, device, steadyUs));
+            }
+            PendingPart sent = later.device(part.getBag()).pending.get(part.getNumber());
+            if (sent != null && sent.getFleeting()) {
+                stages.addFleetingBuilder().setDevice(part.getBag()).setNumber(part.getNumber());
+            }
+        }
+        return stages;
+    }
+
+    /** Returns the part with the ids that its store tuples were given. */
+    private StagedPart carryOut(ShardState later, StagedPart part, LongSupplier storeIds) {
+        StagedPart.Builder shown = part.toBuilder().clearOps();
         DeviceState device = later.plan.devices().containsKey(part.getBag()) ? later.device(part.getBag()) : null;
         for (Op op : part.getOpsList()) {
             Op.Builder now = op.toBuilder().clearStage().clearNumber();
@@ -105,7 +134,10 @@ public final class BuildingMoment {
             noteIfTaken(now.build());
             TransactionFacts.commit(
                     later, part.getStage().getTxn(), null, List.of(now.build()), part.getUrgency(), steadyUs, true);
+            shown.addOps(
+                    device == null ? op.toBuilder().setEntry(now.getEntry()).build() : op);
         }
+        return shown.build();
     }
 
     private void noteIfTaken(Op op) {

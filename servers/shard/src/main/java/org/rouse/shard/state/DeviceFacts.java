@@ -59,6 +59,7 @@ final class DeviceFacts {
         if (state.factVersion < 3) {
             settleAll(state, name);
         } else if (device.fits()) {
+            state.staged.joining(name);
             JoinSnapshots.takeInPending(device);
             JoinSnapshots.conform(state, name);
         }

@@ -200,9 +200,10 @@ final class RecoveryFacts {
     }
 
     private static void load(ShardState state, BuildingImage image, long steadyUs) {
+        SavedStages stages = new SavedStages(state, image);
         for (BuildingImage.Device device : image.getDevicesList()) {
             if (state.plan.devices().containsKey(device.getUnit().getDevice())) {
-                load(state, device.getUnit().getDevice(), device, steadyUs);
+                load(state, device.getUnit().getDevice(), stages.asItWas(device), steadyUs);
             }
         }
         image.getOversight().getStandingList().forEach(saved -> DroppedOutputs.restore(state, saved));
@@ -224,10 +225,8 @@ final class RecoveryFacts {
         image.getOversight().getRestingList().stream()
                 .filter(rest -> state.plan.rules().containsKey(rest.getRule()))
                 .forEach(rest -> state.rests.putIfAbsent(rest.getRule(), steadyUs - rest.getForUs()));
-        if (state.factVersion >= 3) {
-            state.staged.giveUpWhatWaits();
-        }
-        state.staged.forgetAll();
+        Pause pause = state.epoch.pause();
+        stages.restore(state, steadyUs, pause == null ? 0 : pause.getSinceWallUs());
         state.parcels.setReceipts(image.getReceiptsList());
         state.marks.clear();
         state.heldUp.clear();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.proto.Timing;
@@ -200,6 +202,28 @@ public final class StagedParts {
         }
     }
 
+    /** The device is about to take a snapshot, so what a restore has left for that is pending again. */
+    void joining(String device) {
+        List<StagedPart> parts = byBag.getOrDefault(device, List.of());
+        for (int index = 0; index < parts.size(); index++) {
+            StagedPart part = parts.get(index);
+            if (part.getAwaitsJoin()) {
+                long number = state.device(device).nextNumber++;
+                DeviceFacts.pend(
+                        state,
+                        device,
+                        PendingPart.newBuilder()
+                                .setNumber(number)
+                                .setTxn(part.getStage().getTxn())
+                                .setCommittedAs(part.getCommittedAs())
+                                .setSinceSteadyUs(part.getSinceSteadyUs())
+                                .setUrgency(part.getUrgency())
+                                .build());
+                replace(parts, index, part.toBuilder().clearAwaitsJoin().setNumber(number));
+            }
+        }
+    }
+
     void acknowledged(long alarm) {
         for (StagedPart part : all()) {
             if (alarm != 0 && part.getAwaitsAlarm() == alarm) {
@@ -273,10 +297,13 @@ public final class StagedParts {
         }
     }
 
-    /** A backup takes the place of every op that has yet to be sent. */
-    void giveUpWhatWaits() {
+    /** A backup takes the place of every op that has yet to be sent, unless it has that too. */
+    void giveUpAllBut(List<StagedPart> saved) {
+        Set<List<?>> kept = new HashSet<>();
+        saved.forEach(part -> kept.add(List.of(part.getStage(), nameInCommit(part))));
         for (StagedPart part : all()) {
-            if (part.getOpsCount() > 0 || !part.getSuperseded().isEmpty()) {
+            if ((part.getOpsCount() > 0 || !part.getSuperseded().isEmpty())
+                    && !kept.contains(List.of(part.getStage(), nameInCommit(part)))) {
                 state.unapplied.superseded(part.getStage().getTxn(), nameInCommit(part));
             }
         }
@@ -309,7 +336,10 @@ public final class StagedParts {
         return part.getOpsCount() == 0
                 && part.getSuperseded().isEmpty()
                 && part.getAwaitsAlarm() == 0
-                && (device == null || (device.loggedSample > 0 && !device.pending.containsKey(part.getNumber())));
+                && (device == null
+                        || (device.loggedSample > 0
+                                && !part.getAwaitsJoin()
+                                && !device.pending.containsKey(part.getNumber())));
     }
 
     private void replace(List<StagedPart> parts, int index, StagedPart.Builder part) {

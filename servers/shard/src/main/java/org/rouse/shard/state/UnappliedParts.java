@@ -39,21 +39,25 @@ public final class UnappliedParts {
         if (part != null) {
             state.unapplied.dropped(part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs());
             state.device(name).holds = state.device(name).holds.unshared(part.getNumber());
-            long alarm = state.alarms.raise(
-                    Alarm.newBuilder()
-                            .setKind(ALARM)
-                            .setSubject(name)
-                            .setText("its part of " + Protos.text(part.getTxn())
-                                    + (dropped.getCertain()
-                                            ? " was not carried out in full: "
-                                            : " may never have been carried out: ")
-                                    + dropped.getWhy() + ". Whatever stands after it goes on when this is acknowledged")
-                            .setSinceUs(dropped.getWallUs())
-                            .build(),
-                    state.factVersion);
+            String text = "its part of " + Protos.text(part.getTxn())
+                    + (dropped.getCertain() ? " was not carried out in full: " : " may never have been carried out: ")
+                    + dropped.getWhy();
+            long alarm = stopWhatFollows(state, name, text, dropped.getWallUs());
             state.staged.dropped(name, dropped.getNumber(), alarm);
             DeviceFacts.settle(state, name, dropped.getNumber());
         }
+    }
+
+    /** Raises the alarm that later stages wait for, and returns its id. */
+    static long stopWhatFollows(ShardState state, String bag, String text, long wallUs) {
+        return state.alarms.raise(
+                Alarm.newBuilder()
+                        .setKind(ALARM)
+                        .setSubject(bag)
+                        .setText(text + ". Whatever stands after it goes on when this is acknowledged")
+                        .setSinceUs(wallUs)
+                        .build(),
+                state.factVersion);
     }
 
     void dropped(TxnId txn, String device) {

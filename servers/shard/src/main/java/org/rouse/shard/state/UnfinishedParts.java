@@ -16,7 +16,11 @@ public final class UnfinishedParts {
     private final Map<TxnId, Set<String>> devices = new HashMap<>();
     private final Map<TxnId, Set<String>> unheardBuildings = new HashMap<>();
 
-    UnfinishedParts(ShardState state) {
+    /** Whether a restore goes on with the commits that have stages, so that nothing is lost of their parts. */
+    private final boolean keepsStages;
+
+    UnfinishedParts(ShardState state, boolean keepsStages) {
+        this.keepsStages = keepsStages;
         state.devices.forEach((name, device) -> device.pending.values().forEach(part -> of(part.getTxn())
                 .add(part.getCommittedAs().isEmpty() ? name : part.getCommittedAs())));
         state.staged.all().forEach(part -> of(part.getStage().getTxn()).add(StagedParts.nameInCommit(part)));
@@ -25,6 +29,9 @@ public final class UnfinishedParts {
 
     /** The devices that had yet to apply their parts of this commit. */
     public List<String> devicesOf(Decision decision) {
+        if (keepsStages && Lists.any(decision.getOpsList(), op -> op.getStage() > 0)) {
+            return List.of();
+        }
         Set<String> named = devices.getOrDefault(decision.getTxn(), Set.of());
         Set<String> unheard = unheardBuildings.getOrDefault(decision.getTxn(), Set.of());
         return decision.getOpsList().stream()
