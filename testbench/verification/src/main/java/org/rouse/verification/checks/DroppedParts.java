@@ -37,6 +37,15 @@ final class DroppedParts {
                 .orElse(Spans.FOREVER_US);
     }
 
+    /** When an alarm of the device was first acknowledged from this time on. */
+    long acknowledgedUs(String device, long fromUs) {
+        return history.record().extras(RecordLine.Acknowledged.class).stream()
+                .filter(line -> line.kind().equals(KIND) && line.subject().equals(device) && line.atUs() >= fromUs)
+                .mapToLong(RecordLine.Acknowledged::atUs)
+                .min()
+                .orElse(Spans.FOREVER_US);
+    }
+
     private static boolean isAbout(CommittedPart part, String subject, String text) {
         return subject.equals(part.device().name())
                 && text.contains(" " + part.commit().attempt().txn() + " ");

@@ -7,13 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.verification.history.Commit;
-import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 
@@ -26,7 +23,7 @@ final class PutsArrive {
 
     private final History history;
     private final Findings findings;
-    private final ToLongFunction<CommittedPart> appliedUs;
+    private final Map<Attempt.Stage, Long> opened;
 
     /** By home and building, the last follow-up of a put that waited for no stage. */
     private final Map<List<String>, Commit> latest = new HashMap<>();
@@ -39,15 +36,14 @@ final class PutsArrive {
         }
     }
 
-    private PutsArrive(History history, ToLongFunction<CommittedPart> appliedUs, Findings findings) {
-        this.appliedUs = appliedUs;
+    private PutsArrive(History history, Map<Attempt.Stage, Long> opened, Findings findings) {
+        this.opened = opened;
         this.history = history;
         this.findings = findings;
     }
 
-    static void check(
-            History history, List<Commit> promising, ToLongFunction<CommittedPart> appliedUs, Findings findings) {
-        promising.forEach(new PutsArrive(history, appliedUs, findings)::follow);
+    static void check(History history, List<Commit> promising, Map<Attempt.Stage, Long> opened, Findings findings) {
+        promising.forEach(new PutsArrive(history, opened, findings)::follow);
     }
 
     private void follow(Commit commit) {
@@ -76,7 +72,8 @@ final class PutsArrive {
     }
 
     private void judge(Commit commit, RecordedOp op, @Nullable Commit followUp) {
-        long openUs = openUs(commit, op.writtenStage());
+        long openUs =
+                opened.getOrDefault(new Attempt.Stage(commit.attempt().txn(), op.writtenStage()), commit.decidedUs());
         long arrivedUs = followUp == null ? history.endUs() : followUp.decidedUs();
         if (openUs < arrivedUs && history.outages().ofShards().longestGapUs(openUs, arrivedUs) > PATIENCE_US) {
             findings.add("a put did not reach " + op.bag() + " long after the lines allowed it", commit.attempt());
@@ -94,18 +91,5 @@ final class PutsArrive {
         if (before != null && before.index() > followUp.index()) {
             findings.add("a put for " + op.bag() + " passed an earlier one", followUp.attempt(), before.attempt());
         }
-    }
-
-    /** When the commit's own site had applied everything above that stage. */
-    private long openUs(Commit commit, int stage) {
-        List<Commit> earlier = commit.followUps().stream()
-                .filter(followUp -> requireNonNull(followUp.attempt().follows()).number() < stage
-                        && !history.isSent(commit, followUp.ops().get(0)))
-                .collect(Collectors.toCollection(ArrayList::new));
-        earlier.addAll(stage > 0 ? List.of(commit) : List.of());
-        return earlier.stream()
-                .flatMapToLong(each -> LongStream.concat(
-                        LongStream.of(each.decidedUs()), each.parts().stream().mapToLong(appliedUs)))
-                .reduce(commit.decidedUs(), Math::max);
     }
 }

@@ -50,6 +50,9 @@ final class ThenOrder {
     private final Set<List<String>> lockers = new HashSet<>();
     private final Set<String> spent = new HashSet<>();
 
+    /** When all the stages before each were over. */
+    private final Map<Attempt.Stage, Long> opened = new HashMap<>();
+
     private ThenOrder(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
@@ -69,7 +72,7 @@ final class ThenOrder {
                             List.of(device.name(), String.valueOf(lock.taken().txn()))));
         }
         staged.forEach(check::follow);
-        PutsArrive.check(history, staged, check::appliedUs, findings);
+        PutsArrive.check(history, staged, check.opened, findings);
     }
 
     private void file(Attempt attempt) {
@@ -93,7 +96,9 @@ final class ThenOrder {
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
+            overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
             long openUs = overUs;
+            opened.put(new Attempt.Stage(commit.attempt().txn(), stage), openUs);
             for (RecordedOp op : commit.attempt().ops()) {
                 if (op.stage() == stage && !history.isSent(commit, op)) {
                     Write carried = unclaimed.stream()
@@ -111,6 +116,21 @@ final class ThenOrder {
                 write.commit.attempt()));
     }
 
+    /** When the last of the stage's puts at other sites had arrived. */
+    private long arrivedUs(Commit commit, int stage) {
+        return commit.attempt().ops().stream()
+                .filter(op -> op.stage() > 0 && op.writtenStage() == stage && history.isSent(commit, op))
+                .mapToLong(op -> commit.followUps().stream()
+                        .filter(followUp ->
+                                requireNonNull(followUp.attempt().follows()).number() == op.stage()
+                                        && followUp.ops().stream()
+                                                .anyMatch(put -> put.bag().equals(op.bag())))
+                        .mapToLong(Commit::decidedUs)
+                        .min()
+                        .orElse(Spans.FOREVER_US))
+                .reduce(commit.decidedUs(), Math::max);
+    }
+
     /** Returns when the op was over. */
     private long judge(Commit commit, RecordedOp op, @Nullable Write carried, long openUs) {
         if (history.device(op.bag()) != null
@@ -120,7 +140,11 @@ final class ThenOrder {
         Write superseder = superseder(op, carried);
         if (superseder != null) {
             judgeSuperseded(commit, op, superseder, carried);
-            return appliedUs(superseder);
+            return isCountered(commit, op, superseder)
+                    ? Math.max(
+                            appliedUs(superseder),
+                            dropped.acknowledgedUs(op.bag(), superseder.commit.decidedUs() - history.slackUs()))
+                    : appliedUs(superseder);
         }
         if (carried != null && carried.commit.decidedUs() + history.slackUs() < openUs) {
             findings.add(
@@ -132,6 +156,16 @@ final class ThenOrder {
             findings.add(op.bag() + " waited long after the earlier stages were applied", commit.attempt());
         }
         return carried == null ? Spans.FOREVER_US : appliedUs(carried);
+    }
+
+    /** Whether the op had its stage's last word on its place, and that got another value. Later stages then wait for a person. */
+    private static boolean isCountered(Commit commit, RecordedOp op, Write superseder) {
+        List<RecordedOp> ops = commit.attempt().ops();
+        return !Objects.equals(op.tuple(), superseder.op.tuple())
+                && ops.subList(ops.indexOf(op) + 1, ops.size()).stream()
+                        .noneMatch(later -> later.stage() == op.stage()
+                                && later.bag().equals(op.bag())
+                                && place(later).equals(place(op)));
     }
 
     private void judgeSuperseded(Commit commit, RecordedOp op, Write superseder, @Nullable Write carried) {
