@@ -20,6 +20,6 @@ and cleared it at the next commit or end of a match. So it demanded firings for 
 | Count the `superseded` records | Only 256 get one, and they name no ids. |
 | **Note what the rule's `get` lines could take at that moment, and match without it** | Chosen: `SupersededTuples`. Events are left out for good, and other tuples until the match ends. A newer tuple is owed a firing at once, which is stricter. |
 
-**Left as it is.** A token that is taken and put back counts as new, so it lets a superseded rule act on a reading from before the `safety` command, if that still stands. A command that must last needs `hold`.
+**Left as it was, and [mended since](bug-returned-token-undoes-safety-put.md).** A token that is taken and put back counts as new, so it lets a superseded rule act on a reading from before the `safety` command, if that still stands. A command that must last needs `hold`.
 
 **Tests.** `SafetyStandsTest` plays a token, orders and an event for longer than the check's patience. Its earlier runs were too short to show this. `MatchesTest` has the histories that the check must reject.

@@ -12,8 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -238,6 +240,38 @@ class PutAtAnotherSiteTest {
 
         assertThat(reply.getAnswer().getDecision().getDetail()).contains("waiting to reach other sites");
         operator.commit(4, "b3", "own");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "then;"})
+    void noStageRunsBeforeAnEarlierPutHasArrived(String then) {
+        cluster.loses = "shard/b1"::equals;
+        submit(
+                4,
+                "b3",
+                "put b3/notes (1); " + then + " put b1/notes (2); then; put b3/notes (3); then; put b4/notes (4)");
+        operator.waitS(10);
+        assertThat(numbersIn("b3", "b3/notes")).containsExactly(1L);
+
+        cluster.loses = mailbox -> false;
+        operator.waitS(8);
+
+        assertThat(numbersIn("b4", "b4/notes")).containsExactly(4L);
+    }
+
+    @Test
+    void aPutThatALostLogMayHaveSentIsGivenUpWithAnAlarm() {
+        cluster.loses = "shard/b2"::equals;
+        submit(4, "b3", "put b3/notes (1); put b2/notes (1); then; put b1/notes (2); then; put b3/notes (3)");
+        Mend.Builder forced = Mend.newBuilder().setPause(Pause.newBuilder().setWhy("recovery was forced"));
+        cluster.await(cluster.send(4, "b3", ShardRequest.newBuilder().setMend(forced)));
+        cluster.loses = mailbox -> false;
+        operator.resume(1, "b3");
+        operator.waitS(10);
+
+        assertThat(arrived()).isEmpty();
+        assertThat(numbersIn("b3", "b3/notes")).containsExactly(1L);
+        assertThat(alarms(4, "b3")).contains("dropped b1/notes");
     }
 
     private void send(int from, int to) {

@@ -113,6 +113,20 @@ class RestoredPartsTest {
         assertThat(parts()).containsOnly(APPLIED);
     }
 
+    @Test
+    void aMomentaryCommandThatWaitedAtTheBackupIsNotGivenASecondTime() {
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80); then; put b1/door (\"release\", 1)");
+        byte[] backup = shop.backUp();
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, false);
+        shop.pass(60);
+
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(shop.moves()).containsOnlyOnce("b1/door 1");
+        assertThat(parts()).containsExactly(APPLIED, APPLIED, DROPPED);
+    }
+
     /** The device fails between its vote and the decision, which waits for the lamp. */
     private void commitAsPowerFails(String device, String lines) {
         shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, true);

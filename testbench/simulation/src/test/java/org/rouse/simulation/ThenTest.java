@@ -142,7 +142,7 @@ class ThenTest {
                 .containsExactly(Outcome.ABORTED, Outcome.COMMITTED, Outcome.COMMITTED);
         assertThat(ward.moves(SIGN)).singleElement().asString().matches("2 at 2[67]");
         assertThat(ward.moves(SUPPLY)).containsExactly("3 at 12");
-        assertThat(acts(ward)).endsWith(FAN + " 60", FAN + " 61");
+        assertThat(acts(ward)).endsWith(FAN + " 60").doesNotContain(FAN + " 61");
         List<Attempt> superseded = ward.record.transactions().stream()
                 .filter(attempt -> "superseded".equals(attempt.reason()))
                 .toList();

@@ -106,15 +106,22 @@ public final class CommitNotifier {
 
     /** The first stage of a commit of this shard's that is not known to be over everywhere. If that is timed, it starts now at the latest. */
     int openStage(TxnId txn) {
-        int stage = context.state().staged().firstUnfinished(txn);
-        for (Delivery delivery : of(txn)) {
-            stage = Math.min(stage, delivery.getLast().getStage());
-        }
+        int stage = firstUnfinishedAtThisSite(txn);
+        stage = stage == 0 ? 0 : Math.min(stage, context.state().parcels().firstUnfinished(txn));
         if (stage > 0
                 && stage != StagedParts.NO_STAGE
                 && txn.getHome().equals(context.building())
                 && !context.isPaused()) {
             startIfTimed(Stage.newBuilder().setTxn(txn).setNumber(stage).build());
+        }
+        return stage;
+    }
+
+    /** The same, leaving aside the commit's parcels. */
+    int firstUnfinishedAtThisSite(TxnId txn) {
+        int stage = context.state().staged().firstUnfinished(txn);
+        for (Delivery delivery : of(txn)) {
+            stage = Math.min(stage, delivery.getLast().getStage());
         }
         return stage;
     }

@@ -85,7 +85,8 @@ public final class ParcelSender {
         for (Stage stage : parcels().isEmpty() || context.isPaused()
                 ? List.<Stage>of()
                 : parcels().heldStages()) {
-            if (deliveries.openStage(stage.getTxn()) > stage.getNumber()) {
+            if (deliveries.firstUnfinishedAtThisSite(stage.getTxn()) > stage.getNumber()
+                    && parcels().firstUnfinished(stage.getTxn()) == stage.getNumber()) {
                 release(stage);
             }
         }

@@ -133,4 +133,11 @@ public final class Program {
         }
         return false;
     }
+
+    int lastStage() {
+        return actions.stream()
+                .mapToInt(line -> line instanceof Line.Put put ? put.stage() : 0)
+                .max()
+                .orElse(0);
+    }
 }

@@ -157,6 +157,7 @@ final class RoundRequests {
                 .setUrgency(transaction.work.urgency())
                 .setWidth(script.width())
                 .setStaged(script.staged())
+                .setLastStage(script.staged() ? transaction.courses.current().lastStage() : 0)
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setClusterVersion(transaction.clusterVersion())
                 .setTied(isTied(step, goal))

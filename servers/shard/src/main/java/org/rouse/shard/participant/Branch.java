@@ -404,6 +404,7 @@ final class Branch {
                 .setRankUs(rank.atUs())
                 .setUrgency(urgency)
                 .setStaged(request.getStaged())
+                .setLastStage(clusterVersion >= 5 ? request.getLastStage() : 0)
                 .addAllOps(ops(UnaryOperator.identity()))
                 .addAllDeadEnds(claims.values().stream()
                         .flatMap(claim -> claim.deadEnds.stream())

@@ -85,6 +85,17 @@ public final class Parcels {
                                 .anyMatch(parcel -> buildingOf(parcel).equals(building)));
     }
 
+    /** The commit's first stage with a parcel that has no receipt, or {@link StagedParts#NO_STAGE}. */
+    public int firstUnfinished(TxnId txn) {
+        for (int number = 0; !isEmpty() && number <= Limits.STAGES; number++) {
+            Stage stage = Stage.newBuilder().setTxn(txn).setNumber(number).build();
+            if (held.containsKey(stage) || queues.values().stream().anyMatch(queue -> queue.containsKey(stage))) {
+                return number;
+            }
+        }
+        return StagedParts.NO_STAGE;
+    }
+
     /** The number of the last parcel from that building that has been carried out here, or zero. */
     public long receivedFrom(String building) {
         return receipts.getOrDefault(building, Receipt.getDefaultInstance()).getNumber();
@@ -117,6 +128,14 @@ public final class Parcels {
             heapBytes -= weight(parcel);
             add(parcel.toBuilder().setNumber(number).build());
         }
+    }
+
+    /** Removes and returns those that wait for earlier stages. */
+    List<Parcel> takeHeld() {
+        List<Parcel> taken = held.values().stream().flatMap(List::stream).toList();
+        taken.forEach(parcel -> heapBytes -= weight(parcel));
+        held.clear();
+        return taken;
     }
 
     void delivered(Receipt receipt) {

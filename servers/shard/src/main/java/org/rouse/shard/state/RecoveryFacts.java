@@ -83,6 +83,12 @@ final class RecoveryFacts {
         }
         if (mending.getLiftsAlarmIds()) {
             liftAlarmIds(state, epoch);
+            Pause pause = epoch.pause();
+            if (state.factVersion >= 5 && pause != null) {
+                // A restore takes the other sites back too.
+                state.staged.dropWhatMayHaveRun(
+                        mending.getOrder().hasLoad() ? List.of() : state.parcels.takeHeld(), pause.getSinceWallUs());
+            }
         }
         state.epoch = inANewTerm(epoch, epoch, mending.getLogTerm());
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
@@ -100,7 +101,7 @@ public final class StagedParts {
         return part.getCommittedAs().isEmpty() ? part.getBag() : part.getCommittedAs();
     }
 
-    void promise(TxnId txn, List<Op> ops, Urgency urgency, String rule, long steadyUs) {
+    void promise(TxnId txn, List<Op> ops, int lastStage, Urgency urgency, String rule, long steadyUs) {
         Map<List<?>, StagedPart.Builder> parts = new LinkedHashMap<>();
         for (Op op : ops) {
             if (Ops.writes(op) && state.plan.owns(op.getBag()) && (op.getStage() > 0 || op.getNumber() > 0)) {
@@ -112,7 +113,7 @@ public final class StagedParts {
                                 .setSafetyRule(state.factVersion >= 4 && urgency == Urgency.SAFETY ? rule : "")
                                 .setSinceSteadyUs(steadyUs));
                 if (op.getStage() > 0) {
-                    part.addOps(op);
+                    part.addOps(op).setHasLater(state.factVersion >= 5 && op.getStage() < lastStage);
                 } else {
                     part.setNumber(op.getNumber());
                 }
@@ -171,20 +172,36 @@ public final class StagedParts {
                         parts,
                         index,
                         without(part, waiting -> Ops.replaces(op, waiting), Protos.text(by))
+                                .setWasCountered(part.getWasCountered() || (part.getHasLater() && counters(op, part)))
                                 .setNumber(op.getNumber()));
             }
         }
     }
 
-    /** A decision has told what was superseded. */
-    void recorded(Stage stage, String bag) {
+    /** Whether the write leaves its place otherwise than the part would have. */
+    private static boolean counters(Op write, StagedPart part) {
+        return part.getOpsList().stream()
+                .filter(waiting -> Ops.replaces(write, waiting))
+                .reduce((earlier, later) -> later)
+                .filter(last ->
+                        !last.getEntry().getTuple().equals(write.getEntry().getTuple()))
+                .isPresent();
+    }
+
+    /** A decision has told what was superseded. No later stage runs by itself as if that had been applied. */
+    void recorded(Stage stage, String bag, long wallUs) {
         List<StagedPart> parts = byBag.getOrDefault(bag, List.of());
         for (int index = 0; index < parts.size(); index++) {
             if (parts.get(index).getStage().equals(stage)) {
                 if (state.factVersion >= 3) {
                     state.unapplied.superseded(stage.getTxn(), nameInCommit(parts.get(index)));
                 }
-                replace(parts, index, parts.get(index).toBuilder().clearSuperseded());
+                StagedPart.Builder told = parts.get(index).toBuilder();
+                if (told.getWasCountered()) {
+                    String text = "of its part of " + Protos.text(stage.getTxn()) + ", " + told.getSuperseded();
+                    told.setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, bag, text, wallUs));
+                }
+                replace(parts, index, told.clearSuperseded().clearWasCountered());
             }
         }
         sweep(bag);
@@ -247,7 +264,11 @@ public final class StagedParts {
         for (List<StagedPart> parts : byBag.values()) {
             for (int index = 0; index < parts.size(); index++) {
                 if (parts.get(index).getOpsList().stream().anyMatch(impossible)) {
-                    replace(parts, index, without(parts.get(index), impossible, "a new version of the site"));
+                    replace(
+                            parts,
+                            index,
+                            without(parts.get(index), impossible, "a new version of the site")
+                                    .setWasCountered(parts.get(index).getHasLater()));
                 }
             }
         }
@@ -307,6 +328,42 @@ public final class StagedParts {
                 state.unapplied.superseded(part.getStage().getTxn(), nameInCommit(part));
             }
         }
+    }
+
+    /**
+     * The log may have lost the follow-ups of what waits. What would do harm a second time is given up, with an alarm: a fleeting command,
+     * and these puts for other sites.
+     */
+    void dropWhatMayHaveRun(List<Parcel> parcels, long wallUs) {
+        Predicate<Op> fleeting =
+                op -> state.plan.devices().containsKey(op.getBag()) && JoinSnapshots.isFleeting(state.plan, op);
+        for (List<StagedPart> parts : byBag.values()) {
+            for (int index = 0; index < parts.size(); index++) {
+                StagedPart part = parts.get(index);
+                List<Op> rest =
+                        part.getOpsList().stream().filter(fleeting.negate()).toList();
+                if (rest.size() < part.getOpsCount()) {
+                    replace(parts, index, inDoubt(part, wallUs).clearOps().addAllOps(rest));
+                }
+            }
+        }
+        for (Parcel parcel : parcels) {
+            StagedPart.Builder part =
+                    StagedPart.newBuilder().setStage(parcel.getStage()).setUrgency(parcel.getUrgency());
+            parcel.getOpsList().stream()
+                    .map(Op::getBag)
+                    .distinct()
+                    .forEach(
+                            bag -> add(inDoubt(part.setBag(bag).build(), wallUs).build()));
+        }
+    }
+
+    private StagedPart.Builder inDoubt(StagedPart part, long wallUs) {
+        TxnId txn = part.getStage().getTxn();
+        state.unapplied.dropped(txn, nameInCommit(part));
+        String text = "its part of " + Protos.text(txn)
+                + " may never have been carried out: the log that would tell was lost, and it must not be done twice";
+        return part.toBuilder().setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, part.getBag(), text, wallUs));
     }
 
     void forgetAll() {

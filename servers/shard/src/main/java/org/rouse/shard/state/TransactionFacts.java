@@ -79,7 +79,12 @@ final class TransactionFacts {
                     () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
             if (Lists.any(ops, op -> op.getStage() > 0)) {
                 state.staged.promise(
-                        txn, ops, decided.getUrgency(), decided.getDecision().getRule(), decided.getSteadyUs());
+                        txn,
+                        ops,
+                        ops.stream().mapToInt(Op::getStage).max().orElse(0),
+                        decided.getUrgency(),
+                        decided.getDecision().getRule(),
+                        decided.getSteadyUs());
             }
             SafetyCommands.note(
                     state,
@@ -107,7 +112,10 @@ final class TransactionFacts {
         } else {
             state.aborted++;
             if (follows != null && decided.getDecision().getReason() == Reason.SUPERSEDED) {
-                state.staged.recorded(follows, decided.getDecision().getBag());
+                state.staged.recorded(
+                        follows,
+                        decided.getDecision().getBag(),
+                        decided.getDecision().getProposedUs());
                 if (decided.hasReceipt()) {
                     state.unapplied.superseded(
                             follows.getTxn(), decided.getDecision().getBag());
@@ -148,6 +156,7 @@ final class TransactionFacts {
                 state.staged.promise(
                         prepared.getTxn(),
                         prepared.getOpsList(),
+                        prepared.getLastStage(),
                         prepared.getUrgency(),
                         prepared.getSafetyRule(),
                         resolved.getSteadyUs());

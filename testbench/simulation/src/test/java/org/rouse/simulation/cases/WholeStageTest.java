@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
@@ -84,6 +85,15 @@ class WholeStageTest {
                 .play(100);
 
         assertThat(played.moves(damper)).containsExactly(100L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/fan, 0", "b/fan, 0", "a/fan, 80", "b/fan, 80"})
+    void aStageFollowsASupersededOneOnlyIfItsOutputGotTheSameValue(String fan, int speed) {
+        Stage stage = plant("normal", "put " + fan + " ('v', 80); then; put a/damper ('v', 100)", 6)
+                .request(4_000, "other", SAFETY, lines("put " + fan + " ('v', " + speed + ")"));
+
+        assertThat(stage.play(60).moves("a/damper")).hasSize(speed == 80 ? 1 : 0);
     }
 
     private static List<Attempt> followUps(Played played) {

@@ -1,0 +1,12 @@
+# A forced recovery ran a stage twice
+
+**Found** by an independent test on real processes. The survivor had a commit but not its follow-up, so a `momentary` dose was given twice, and a tuple reached another site twice.
+
+**Cause.** The new epoch kept waiting stages as if they were known not to have run.
+
+**Fix.** A forced recovery drops what would do harm twice, with the alarm `dropped`: momentary commands, brief holds, and puts to other sites. Other commands and local tuples are taken back
+by the recovery itself, so they are carried out again. Having receivers remember each stage was passed over, since nothing bounds for how long.
+
+**Cost.** What is dropped may never have run. A plain `pause` drops nothing, so one that follows old disks on all coordinators can still repeat a stage.
+
+**Tests.** `PutAtAnotherSiteTest#aPutThatALostLogMayHaveSentIsGivenUpWithAnAlarm` and `RestoredPartsTest#aMomentaryCommandThatWaitedAtTheBackupIsNotGivenASecondTime`.
