@@ -166,8 +166,8 @@ class EditUnderWorkTest {
         site.device("b1/lamp", Action.KILL, false);
         site.pass(60);
 
-        assertThat(site.tuples("b1/notes")).containsExactly("(1)");
-        assertThat(site.parts("k")).contains("b1/fan SUPERSEDED");
+        assertThat(site.tuples("b1/notes")).isEmpty();
+        assertThat(site.parts("k")).contains("b1/fan SUPERSEDED", "b1/notes PENDING");
     }
 
     @Test

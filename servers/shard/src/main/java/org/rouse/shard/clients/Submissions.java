@@ -421,8 +421,10 @@ public final class Submissions {
     private ShardReply answer(Decision decision) {
         Answer.Builder answer = Answer.newBuilder().setDecision(decision);
         Map<String, Op> parts = new LinkedHashMap<>();
+        Map<String, Integer> writes = new HashMap<>();
         for (Op op : decision.getOpsList()) {
             if (op.getNumber() > 0 || op.getStage() > 0 || op.getToOtherSite()) {
+                writes.merge(op.getBag(), Ops.writes(op) ? 1 : 0, Integer::sum);
                 parts.merge(op.getBag(), op, (first, later) -> Ops.writes(first) ? first : later);
             }
         }
@@ -441,7 +443,10 @@ public final class Submissions {
             answer.addParts(PartState.newBuilder()
                     .setDevice(device)
                     .setApart(apart.getOrDefault(device, ""))
-                    .setState(Ops.writes(op) ? state(decision.getTxn(), device, report) : PartState.State.APPLIED));
+                    .setState(
+                            Ops.writes(op)
+                                    ? state(decision.getTxn(), device, writes.getOrDefault(device, 0) == 1, report)
+                                    : PartState.State.APPLIED));
         });
         return ShardReply.newBuilder().setAnswer(answer).build();
     }
@@ -459,10 +464,14 @@ public final class Submissions {
         return Optional.of(Settled.getDefaultInstance());
     }
 
-    private PartState.State state(TxnId txn, String device, Optional<Settled> report) {
+    private PartState.State state(TxnId txn, String device, boolean hasOneWrite, Optional<Settled> report) {
         Settled unapplied = context.state().unapplied().of(txn);
         if (unapplied.getDroppedList().contains(device)) {
             return PartState.State.DROPPED;
+        }
+        if (unapplied.getSupersededList().contains(device) && hasOneWrite) {
+            // It is listed as pending for as long as the stages after it wait for a person.
+            return PartState.State.SUPERSEDED;
         }
         if (report.isEmpty() || report.get().getPendingList().contains(device)) {
             return PartState.State.PENDING;
