@@ -10,4 +10,4 @@
 
 **Cost.** Each such try holds up one look.
 
-**Test.** Only the reproduction on real processes.
+**Test.** `checks/bugs/run mqtt-bridge-has-no-readings-at-a-site-alone`, on real processes.
