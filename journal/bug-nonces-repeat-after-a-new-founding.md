@@ -14,6 +14,16 @@ protocol 3 gains it too. A gateway also [remembers its highest epoch](bug-backup
 | A random epoch | Devices need their order. |
 | The tag in the nonce, as for uplinks | The nonce has no room for it beside the epoch and the counter, and protocol 3 would not have it. |
 
-**Not covered.** Such a cluster numbers parts from 1 again, so a recorded prepare and commit of the old one can still move a device that has just restarted. A new epoch or new credentials ends that.
+**Recorded commands.** Such a cluster also numbered parts from 1 again, and a device forgot its epoch at a restart. So a recorded prepare and commit of the old cluster moved a device that had joined the new one. Either of two mends ends that.
 
-**Tests.** `JoinHandshakeTest.twoBootsThatAreGivenOneEpochShareNoNonce`, `LostLogTest`.
+- A device starts from the epoch of its welcome or latest groups, which its flash had already. This needs no gateway's disk, but the new epoch must be the higher.
+- A gateway that remembers an epoch, in a cell that the log has never served, shows that a cluster was lost. The log notes that (`Served.inherited_in`, version 5), and each device that joins gets the part numbers and the incarnation of that date. This also protects older firmware.
+
+Refusing to found a cluster on used credentials was passed over. A restore starts with such a founding, and a copied folder cannot know that it was used.
+Beginning a new epoch unasked would move the devices that kept their flash, which now halt the building.
+
+**Cost.** Such a cell's part numbers are longer on the air, as after a restore. A device that is ahead of its cluster's epoch is no longer brought back by a power cut, only by a wipe or a higher epoch.
+
+**Not covered.** The gateway's disk is lost too, and either the firmware is 0.4.0 or older or the clock is behind the old epoch. The second mend also leaves out a shared cell's devices in a building that does not keep the cell. Only new credentials help there, and nothing enforces them.
+
+**Tests.** `JoinHandshakeTest.twoBootsThatAreGivenOneEpochShareNoNonce`, `LostLogTest`, `CommitTest.aRecordingOfALostClusterMovesNoDeviceThatHasJoinedTheNextAndRestarted`.

@@ -14,6 +14,6 @@ if their counts meet and their 32-bit tags are equal too.
 
 **Cost.** No airtime and no flash. A frame takes two passes of CCM.
 
-**Limits.** Firmware of 0.2.0 is as it was. Two lives with one incarnation still have one key, so somebody who recorded the first could play it as the second. The manual still says to change the secrets of a cluster that starts from nothing.
+**Limits.** Firmware of 0.2.0 is as it was. Two lives with one incarnation still have one key, so somebody who recorded the first could play it as the second. A new cluster now [passes the old incarnations](bug-nonces-repeat-after-a-new-founding.md) if a gateway remembers the old one. The bug is open if none does, which an expected failure in `LostLogTest` shows, and after a return to old disks. The manual still says to change the secrets of a cluster that starts from nothing.
 
 **Test.** `JoinTest` gives one incarnation 75,000 times, and demands that the frames whose counts meet have different key streams. As an expected failure it demanded that no counts meet, which no device without memory can promise.

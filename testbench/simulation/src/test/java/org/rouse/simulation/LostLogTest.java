@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault.Action;
 
 /** Every coordinator has forgotten the same past, and only the devices remember it. */
@@ -76,6 +79,41 @@ class LostLogTest {
 
         mend(shop);
         assertThat(shop.downlinkNonces()).doesNotHaveDuplicates();
+    }
+
+    /** This is all that protects firmware of 0.4.0 from a recorded command, and a gateway from a recorded report. */
+    @Test
+    void aNewClusterWithOldSecretsAndBlankDevicesRepeatsNoPartNumberOrIncarnation() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit(THREE.formatted(1));
+        shop.sample("b1/co2", "ppm", 500);
+        shop.loseCoordinators(Action.WIPE);
+        List.of("b1/lamp", "b1/fan", "b1/door", "b1/co2").forEach(shop::wipe);
+
+        shop.apply(shop.files());
+        shop.pass(60);
+        shop.commit(THREE.formatted(2));
+        shop.sample("b1/co2", "ppm", 600);
+
+        assertThat(shop.lines(DeviceLine.Event.ACT)
+                        .filter(act -> act.number() > 0)
+                        .map(act -> act.device() + act.number()))
+                .hasSize(6)
+                .doesNotHaveDuplicates();
+        assertThat(shop.lines(DeviceLine.Event.PUBLISH).map(reading -> reading.device() + reading.id()))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @KnownBug(name = "uplink-nonces-can-repeat", failsWith = "the ids of readings")
+    void aNewClusterWhoseGatewaysAndDevicesAreAllBlankRepeatsNoIncarnation(@TempDir Path another) throws IOException {
+        List<String> ids = new ArrayList<>();
+        for (Workshop shop : List.of(new Workshop(folder), new Workshop(another))) {
+            shop.sample("b1/co2", "ppm", 500);
+            shop.lines(DeviceLine.Event.PUBLISH).forEach(reading -> ids.add(reading.device() + reading.id()));
+        }
+
+        assertThat(ids).as("the ids of readings").doesNotHaveDuplicates();
     }
 
     private static boolean commits(Workshop shop, String lines) {

@@ -105,6 +105,7 @@ final class GatewayChooser {
                                     .setCell(cell.getGateway())
                                     .setGateway(gateway)
                                     .setBoot(message.getBoot())
+                                    .setInheritedIn(served == null ? inheritedIn() : served.getInheritedIn())
                                     .setSinceWallUs(
                                             served != null
                                                             && served.getGateway()
@@ -116,6 +117,11 @@ final class GatewayChooser {
                                             served == null ? firstEpoch() : served.getEpoch() + 1))));
         }
         return true;
+    }
+
+    /** Zero unless the gateway remembers an epoch, though this log has given it none. */
+    private int inheritedIn() {
+        return everGiven > 0 && context.clusterVersion() >= 5 ? Math.max(everGiven + 1, firstEpoch()) : 0;
     }
 
     /** A cluster that was lost may have used the cell's secret, with epochs that grew more slowly than the clock. */

@@ -24,6 +24,7 @@ import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PartsDated;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.proto.Served;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.tuples.Age;
 import org.rouse.tuples.DeviceTupleIds;
@@ -49,6 +50,7 @@ final class DeviceFacts {
         // A device that joins after a pause has gone on observing. Any other has lost its memory, or is new hardware.
         device.joinedBlind = state.factVersion >= 4 && device.incarnation > 0 && device.beforeResume == null;
         device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
+        passALostCluster(state, name, device);
         device.mustJoin = false;
         device.mayDiffer = false;
         state.heard.forget(name);
@@ -69,6 +71,17 @@ final class DeviceFacts {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
             }
+        }
+    }
+
+    /** A lost cluster with the same secrets has used the lower numbers, so its recorded frames would pass for new ones. */
+    private static void passALostCluster(ShardState state, String name, DeviceState device) {
+        DeviceSpec spec = state.plan.devices().get(name);
+        Served served = spec == null ? null : state.served(spec.getCell());
+        if (served != null && served.getInheritedIn() > 0 && state.epoch.number() == 0) {
+            Epoch floors = new Epoch(served.getInheritedIn(), 0, null);
+            device.incarnation = Math.max(device.incarnation, floors.leastIncarnation());
+            device.nextNumber = Math.max(device.nextNumber, floors.leastPartNumber());
         }
     }
 
