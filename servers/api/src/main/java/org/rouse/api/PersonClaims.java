@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.catalog.People;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 
@@ -15,6 +16,7 @@ import org.rouse.rules.Spelling;
 final class PersonClaims {
     private static final int NAME_CHARS = 64;
     private static final int DIGEST_CHARS = 8;
+    private static final int IDENTITY_CHARS = 24;
 
     private PersonClaims() {}
 
@@ -23,7 +25,7 @@ final class PersonClaims {
                 && claim(claims, settings.nameClaims().get(0)) != null;
     }
 
-    static TokenGrant session(Map<String, Object> claims, SignInSettings settings, Instant now) {
+    static TokenGrant session(Map<String, Object> claims, SignInSettings settings, People people, Instant now) {
         String name = settings.nameClaims().stream()
                 .filter(key -> !key.equals("email") || !Boolean.FALSE.equals(claims.get("email_verified")))
                 .map(key -> Objects.toString(claim(claims, key), ""))
@@ -50,7 +52,14 @@ final class PersonClaims {
         if (roles.size() > TokenGrant.MOST_ROLES) {
             throw refusal("the groups of " + name + " have more than " + TokenGrant.MOST_ROLES + " roles");
         }
-        return new TokenGrant(name, roles, now.plus(settings.session()).truncatedTo(ChronoUnit.MILLIS), true);
+        String identity =
+                TokenGrant.hash(claims.get("iss") + " " + claims.get("sub")).substring(0, IDENTITY_CHARS);
+        return new TokenGrant(
+                people.nameOf(identity, name),
+                roles,
+                now.plus(settings.session()).truncatedTo(ChronoUnit.MILLIS),
+                true,
+                identity);
     }
 
     /** A name with dots, such as {@code realm_access.roles}, may also be a path. */

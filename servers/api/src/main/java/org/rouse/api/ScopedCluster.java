@@ -16,6 +16,7 @@ import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.catalog.People;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.AuditPage;
@@ -183,6 +184,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     @Override
     public Optional<TokenGrant> token(String secret) {
         throw denied();
+    }
+
+    @Override
+    public People people() {
+        return whole.people();
     }
 
     @Override

@@ -82,7 +82,7 @@ final class SignInRoutes {
                         SignInSettings settings = SignInSettings.read(file);
                         Map<String, Object> claims =
                                 new OpenIdClient(settings).finish(redirect, new CodeVerifier(verifier), response);
-                        return PersonClaims.session(claims, settings, Instant.now());
+                        return PersonClaims.session(claims, settings, coordinator.people(), Instant.now());
                     },
                     session -> AdminRoutes.issue(coordinator, call, session, session.name()));
         });

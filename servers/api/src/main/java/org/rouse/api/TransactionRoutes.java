@@ -106,9 +106,7 @@ final class TransactionRoutes {
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority));
         List<Line> parsed = RuleText.parseLinesOf(token.owner(), lines);
-        if (!token.isPlain()) {
-            nameOwner(token, parsed, submit);
-        }
+        nameOwner(token, parsed, submit);
         if (fields.has("shown")) {
             submit.setShown(shown(fields, setting, parsed));
         }
@@ -161,17 +159,28 @@ final class TransactionRoutes {
         }
     }
 
-    /** A person holds in no other name, and so cannot replace somebody else's hold, or pass a hold off as theirs. */
-    private static void nameOwner(TokenGrant token, List<Line> lines, Submit.Builder submit) {
+    private void nameOwner(TokenGrant token, List<Line> lines, Submit.Builder submit) {
         for (Line line : lines) {
             if (line instanceof Line.Put put && put.claims()) {
-                submit.setOwner(token.owner());
-                if (token.person() && put.write() == Line.Write.HOLD && !Names.standsFor(token.owner(), put.owner())) {
-                    throw new Rejection(
-                            Kind.FORBIDDEN,
-                            "your holds belong to " + token.owner() + "; leave out 'as " + put.owner() + "'");
+                submit.setOwner(token.isPlain() ? "" : token.owner());
+                if (put.write() == Line.Write.HOLD && !put.owner().equals(token.owner())) {
+                    requireOwnName(token, put.owner());
                 }
             }
+        }
+    }
+
+    /** Nobody may replace another's hold, or pass a hold off as theirs. A token may use any name that is nobody's. */
+    private void requireOwnName(TokenGrant token, String owner) {
+        String whose =
+                coordinator.people().behind(owner, System.currentTimeMillis()).orElse(token.name());
+        if (token.person() && !Names.standsFor(token.owner(), owner)) {
+            throw new Rejection(
+                    Kind.FORBIDDEN, "your holds belong to " + token.owner() + "; leave out 'as " + owner + "'");
+        }
+        if (!whose.equals(token.name())) {
+            throw new Rejection(
+                    Kind.FORBIDDEN, "only " + whose + " may hold as " + owner + "; choose another name after 'as'");
         }
     }
 

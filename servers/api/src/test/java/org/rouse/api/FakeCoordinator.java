@@ -25,6 +25,9 @@ import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.coordinator.catalog.People;
+import org.rouse.coordinator.catalog.Tokens;
+import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Actions;
@@ -164,6 +167,13 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public Optional<TokenGrant> token(String secret) {
         return Optional.ofNullable(tokens.get(secret));
+    }
+
+    @Override
+    public People people() {
+        Directory.Builder directory = Directory.newBuilder();
+        tokens.forEach((secret, token) -> directory.addTokens(Tokens.stored(token, TokenGrant.hash(secret))));
+        return new People(directory.build());
     }
 
     @Override

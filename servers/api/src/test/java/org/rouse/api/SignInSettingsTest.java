@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.catalog.People;
+import org.rouse.coordinator.proto.Directory;
 
 class SignInSettingsTest {
     private static final String LEAST =
@@ -41,11 +43,32 @@ class SignInSettingsTest {
                         "realm",
                         Map.of("roles", List.of("canteen", "ward"))),
                 settings,
+                new People(Directory.getDefaultInstance()),
                 Instant.EPOCH);
 
         assertThat(session.name()).isEqualTo("17");
         assertThat(session.roleTexts()).containsExactly("operator@b03", "viewer");
         assertThat(session.expires()).isEqualTo("1970-01-01T12:00:00Z");
+    }
+
+    @Test
+    void aPersonIsAnIssuerAndASubjectWhateverTheirLabel() throws IOException {
+        Directory.Builder directory = Directory.newBuilder();
+        String identity = session(directory, "https://a", "17", "ann").identity();
+        directory.addPeopleBuilder().setName("ann").setIdentity(identity);
+
+        assertThat(session(directory, "https://a", "17", "annie").name()).isEqualTo("ann");
+        assertThat(session(directory, "https://a", "18", "ann").name()).startsWith("ann-");
+        assertThat(session(directory, "https://b", "17", "ann").name()).startsWith("ann-");
+    }
+
+    private TokenGrant session(Directory.Builder directory, String issuer, String subject, String label)
+            throws IOException {
+        return PersonClaims.session(
+                Map.of("iss", issuer, "sub", subject, "preferred_username", label, "groups", "ward"),
+                read(LEAST),
+                new People(directory.build()),
+                Instant.EPOCH);
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.rouse.coordinator.catalog.People;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.AuditPage;
@@ -122,6 +123,9 @@ public interface Coordinator {
 
     /** Every token, in order of name, from this node's copy. */
     List<TokenGrant> tokens();
+
+    /** Whose each name is, as far as this node has heard. */
+    People people();
 
     /** Adds a token. The caller draws the secret, of which only the hash is kept or sent anywhere. */
     CompletableFuture<Void> createToken(TokenGrant token, String secret, String by);

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.People;
 import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.CatalogReply;
@@ -344,6 +345,11 @@ public final class CoordinatorNode implements Coordinator {
             known = hostedGroups.token(hash);
         }
         return Optional.ofNullable(known).map(Tokens::grant);
+    }
+
+    @Override
+    public People people() {
+        return new People(hostedGroups.directory());
     }
 
     @Override

@@ -103,7 +103,7 @@ final class SiteRevocations {
         hostedGroups.loop().after(LOOK_EVERY_US, this::watch);
     }
 
-    /** It asks with the barred token's own warrant, so it cannot hit a later token of that name. */
+    /** It asks with the barred token's own warrant, so it cannot hit a later token of that name. A revoked person also loses the sessions that the site never knew. */
     private void reportIfBarred(StoredToken token) {
         BarredToken known = barred.get(Tokens.shortened(token.getHash()));
         if (known != null) {
@@ -112,7 +112,7 @@ final class SiteRevocations {
                     .setBy(known.getBy())
                     .setWhy(known.getWhy())
                     .setWarrant(known.getWarrant());
-            if (token.getPerson()) {
+            if (token.getPerson() && known.getBy().equals(token.getName())) {
                 request.setSignOut(token.getName());
             } else {
                 request.setRevokeToken(token.getName());

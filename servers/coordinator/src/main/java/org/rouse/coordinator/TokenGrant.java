@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Owners;
 import org.rouse.rules.TreeScope;
 
-/** What the holder of a secret may do, where and until when. That of a {@code person} is one session, from one sign-in. */
+/** What the holder of a secret may do, where and until when. That of a {@code person} is one session, from one sign-in, and has their {@code identity}. */
 public record TokenGrant(
-        String name, List<ScopedRole> roles, @Nullable Instant expires, boolean person) {
+        String name, List<ScopedRole> roles, @Nullable Instant expires, boolean person, String identity) {
     public static final int MOST_ROLES = 64;
 
     /** The token that comes with a cluster's credentials. */
@@ -33,6 +33,10 @@ public record TokenGrant(
         if (roles.isEmpty() || roles.size() > MOST_ROLES) {
             throw new IllegalArgumentException("a token has 1 to " + MOST_ROLES + " roles, not " + roles.size());
         }
+    }
+
+    public TokenGrant(String name, List<ScopedRole> roles, @Nullable Instant expires, boolean person) {
+        this(name, roles, expires, person, "");
     }
 
     /** A plain token, which has one role everywhere and for ever. */

@@ -146,7 +146,11 @@ final class CatalogLeader {
                 revoke(
                         request,
                         d -> RevocationBackup.restored(
-                                d, request.getRestoreRevocations(), request.getWarrant(), host.firstTokenHash()),
+                                People.restored(
+                                        d, request.getRestoreRevocations().getPeopleList()),
+                                request.getRestoreRevocations(),
+                                request.getWarrant(),
+                                host.firstTokenHash()),
                         result);
             case RENEW_CERTIFICATES ->
                 change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates()), result);

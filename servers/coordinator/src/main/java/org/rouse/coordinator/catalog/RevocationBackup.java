@@ -14,7 +14,7 @@ public final class RevocationBackup {
     private RevocationBackup() {}
 
     public static Revocations of(Directory directory, String firstTokenHash) {
-        Revocations.Builder saved = Revocations.newBuilder();
+        Revocations.Builder saved = Revocations.newBuilder().addAllPeople(directory.getPeopleList());
         new TreeMap<>(directory.getCertificatesMap()).forEach((node, standing) -> saved.addCertificatesBuilder()
                 .setNode(node)
                 .setGeneration(standing.getGeneration())

@@ -21,7 +21,8 @@ final class TokenChanges {
     private TokenChanges() {}
 
     /** Sessions that have expired go with this change, and so does a person's oldest if there are too many. */
-    static Directory with(Directory directory, StoredToken token, long wallUs) {
+    static Directory with(Directory directory, StoredToken wanted, long wallUs) {
+        StoredToken token = People.loggable(directory, wanted);
         if (!NAME.matcher(token.getName()).matches()) {
             throw new Objection(
                     Names.quoted(token.getName())
@@ -57,7 +58,7 @@ final class TokenChanges {
         }
         tokens.add(token);
         tokens.sort(Comparator.comparing(StoredToken::getName));
-        return withOnly(directory, tokens);
+        return People.with(withOnly(directory, tokens), token);
     }
 
     static Directory without(Directory directory, String name) {

@@ -37,6 +37,7 @@ public final class Tokens {
         return stored.setRole(LIMITED)
                 .setExpiresMs(expires == null ? 0 : Math.max(1, expires.toEpochMilli()))
                 .setPerson(token.person())
+                .setIdentity(token.identity())
                 .build();
     }
 
@@ -51,7 +52,8 @@ public final class Tokens {
                                 TokenGrant.Role.valueOf(held.getRole()), held.getZone(), held.getSafety()))
                         .toList(),
                 stored.getExpiresMs() == 0 ? null : Instant.ofEpochMilli(stored.getExpiresMs()),
-                stored.getPerson());
+                stored.getPerson(),
+                stored.getIdentity());
     }
 
     public static boolean isLimited(StoredToken token) {
