@@ -10,3 +10,8 @@ A put under an own untimed hold stays exempt, since only a later commit can unco
 `plan` ignored holds, and so listed nothing for a `safety` put that ends one. It now compares a command with the hold that the shard says is in force.
 
 `BeneathHoldsTest#aPutUnderItsOwnTimedHoldCommitsOnlyIfTheOutputWillFallToIt` plays 50 stacks on the firmware, of which 28 failed before. `OutputMoveTest` covers `plan`.
+
+## The same in a later stage
+
+A put after `then` beneath an own hold was logged as `under holds`, since its follow-up could not tell whose hold it met. So the stage also opened its damper under a newer `safety` hold of the fan.
+A follow-up now knows its commit's holds by their part's number, and waits for any other. The first two cases of `BeneathHoldsTest#aStageWithAPutUnderItsOwnHoldWaitsForANewerHoldOfAnother` failed before.

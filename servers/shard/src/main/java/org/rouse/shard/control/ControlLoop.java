@@ -288,7 +288,7 @@ final class ControlLoop extends LoggedRule {
 
     private boolean stands(Effect effect) {
         return effect instanceof Effect.Put put
-                && StandingCommands.standsIn(context.state().shardBags()::find, context.plan(), put);
+                && StandingCommands.standsIn(context.state().shardBags(), context.plan(), put);
     }
 
     private static Value seconds(long us) {

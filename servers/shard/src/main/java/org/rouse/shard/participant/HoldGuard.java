@@ -69,11 +69,11 @@ final class HoldGuard {
             for (List<Effect> stage : byStage(effects)) {
                 stage.forEach(effect -> holds.play(Ops.op(effect, 0, branch.urgency), Source.OWN));
                 for (Effect effect : stage) {
-                    // Its follow-up will not know that the hold is its own. One that the stage itself ends covers
-                    // nothing.
+                    // An older leader's follow-up would not know that the hold is its own.
                     if (effect instanceof Effect.Later later
                             && later.write() instanceof Effect.Put put
                             && holds.isUnderOwnHold(Ops.op(effect, 0, branch.urgency))
+                            && context.clusterVersion() < 5
                             && obstacleTo(Ops.op(effect, 0, branch.urgency), branch, holds) == null) {
                         marked.put(effect, new Effect.Later(later.stage(), put.underHolds(true)));
                     }
@@ -254,7 +254,8 @@ final class HoldGuard {
 
     /** The hold that masks the command, or null. A {@code safety} put will have ended the lower ones when its turn comes. */
     private static @Nullable Op obstacleTo(Op command, Branch branch, OutputHolds holds) {
-        Op mask = holds.maskOf(command);
+        boolean isStaged = command.getStage() > 0 || branch.request.getFollowUp();
+        Op mask = holds.maskOf(isStaged ? holds.shownFor(command) : command);
         return mask != null && (branch.urgency != Urgency.SAFETY || mask.getPriority() == Urgency.SAFETY) ? mask : null;
     }
 
@@ -306,7 +307,7 @@ final class HoldGuard {
         for (Holding hold : state.holds()) {
             if (!ActuatorHolds.isBrief(hold)
                     || state.keeps(hold, context.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US)) {
-                holds.play(hold.getOp(), Source.EARLIER);
+                holds.play(hold.getOp(), isOfItsCommit(hold.getOp(), branch) ? Source.OWN : Source.EARLIER);
             }
         }
         List<Op> owed = new ArrayList<>();
@@ -333,6 +334,23 @@ final class HoldGuard {
         }
         owed.forEach(op -> holds.play(op, Source.OWED));
         return holds;
+    }
+
+    /**
+     * Whether a follow-up's own commit made the hold. A waiting op has the number of its commit's part in its id, and as its own number
+     * that of the last stage which held its output. Another's hold of the same priority between the two lies beneath that one.
+     */
+    private boolean isOfItsCommit(Op hold, Branch branch) {
+        return branch.request.hasFollows()
+                && hold.getPriority() == branch.urgency
+                && context.state().staged().on(hold.getBag()).stream()
+                        .filter(part -> part.getStage().equals(branch.request.getFollows()))
+                        .flatMap(part -> part.getOpsList().stream())
+                        .filter(waiting -> OutputHolds.point(waiting).equals(OutputHolds.point(hold)))
+                        .anyMatch(waiting -> hold.getNumber()
+                                        >= DeviceTupleIds.partNumber(
+                                                waiting.getEntry().getId())
+                                && hold.getNumber() <= waiting.getNumber());
     }
 
     /** What the branch has bound on the device, and then these effects on it. */

@@ -43,6 +43,13 @@ final class OutputHolds {
         return on(put).all().stream().anyMatch(this::isOwn);
     }
 
+    /** What the transaction means the output to show: the command, or its own untimed hold over a put. */
+    Op shownFor(Op command) {
+        return on(command).all().stream()
+                .filter(hold -> command.getVerb() == Verb.PUT && isOwnAndUntimed(hold))
+                .reduce(command, (lower, higher) -> higher);
+    }
+
     /** The holds that a {@code safety} put ends. The lowest comes first, so that the output moves once. */
     List<Op> belowSafety(Op put) {
         return on(put).all().stream()
@@ -59,7 +66,7 @@ final class OutputHolds {
         List<Op> holds = on(command).all();
         if (command.getVerb() == Verb.HOLD
                 ? !holds.contains(command)
-                : holds.stream().anyMatch(hold -> isOwn(hold) && hold.getLastsMs() == 0)) {
+                : holds.stream().anyMatch(this::isOwnAndUntimed)) {
             return null;
         }
         return on(command).reachable().stream()
@@ -93,6 +100,10 @@ final class OutputHolds {
 
     static ValueData value(Op op) {
         return op.getEntry().getTuple().getFields(1);
+    }
+
+    private boolean isOwnAndUntimed(Op hold) {
+        return isOwn(hold) && hold.getLastsMs() == 0;
     }
 
     private boolean isOwn(Op hold) {

@@ -165,6 +165,9 @@ public final class StagedParts {
             StagedPart part = parts.get(index);
             if (part.getStage().equals(follows)) {
                 replace(parts, index, part.toBuilder().clearOps().setNumber(op.getNumber()));
+                if (state.factVersion >= 5 && op.getVerb() == Verb.HOLD) {
+                    parts.replaceAll(later -> isOf(later, part.getStage().getTxn()) ? after(op, later) : later);
+                }
                 return;
             }
             if (commands && part.getOpsList().stream().anyMatch(waiting -> Ops.replaces(op, waiting))) {
@@ -386,6 +389,18 @@ public final class StagedParts {
         PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
         return op.getVerb() != Verb.RELEASE
                 && (!Ranges.takes(point, tuple.get(1)) || (op.getVerb() == Verb.HOLD && !point.hasInitial()));
+    }
+
+    /** Gives the output's waiting ops the number of the part in which their commit has made a hold, by which their follow-up will know it. */
+    private static StagedPart after(Op hold, StagedPart part) {
+        StagedPart.Builder numbered = part.toBuilder();
+        numbered.getOpsBuilderList().stream()
+                .filter(waiting -> waiting.getEntry()
+                        .getTuple()
+                        .getFields(0)
+                        .equals(hold.getEntry().getTuple().getFields(0)))
+                .forEach(waiting -> waiting.setNumber(hold.getNumber()));
+        return numbered.build();
     }
 
     private boolean isOver(StagedPart part) {

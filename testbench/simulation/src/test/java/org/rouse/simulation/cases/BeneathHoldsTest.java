@@ -16,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.DeviceLine;
 import org.rouse.rules.Priority;
 
 /** The values that an output takes only as the holds above them end, played on the firmware until every timer is over. */
@@ -49,6 +51,29 @@ class BeneathHoldsTest {
                 .doesNotContain(0L);
         boolean isStoppedForGood = upper.equals("('v', 0)") || (lower.equals("('v', 0)") && !upper.equals("('v', 60)"));
         assertThat(played.commits("boost")).hasSize(isStoppedForGood ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hold a/fan ('v', 100) for 3s; then; put a/lamp ('v', 1); then; ",
+                "hold a/fan ('v', 100); then; put a/lamp ('v', 1); then; ",
+                "put a/other ('v', 1); then; hold a/fan ('v', 100); then; put a/lamp ('v', 1); then; ",
+                "put a/lamp ('v', 2); then; put a/lamp ('v', 1); then; hold a/fan ('v', 100) for 3s; "
+            })
+    void aStageWithAPutUnderItsOwnHoldWaitsForANewerHoldOfAnother(String earlier) {
+        Played played = new Stage(folder)
+                .actuators("a/fan", "a/damper", "a/lamp", "a/other")
+                .request(2_000, "boost", NORMAL, lines(earlier + "put a/fan ('v', 60); put a/damper ('v', 100)"))
+                .fault("at: 1s, do: jam, target: device a/damper, for: 1500ms")
+                .fault("at: 2400ms, do: jam, target: device a/lamp, for: 6s")
+                .request(6_000, "stop", SAFETY, lines("hold a/fan ('v', 0)"))
+                .request(30_000, "go", SAFETY, lines("release a/fan ('v')"))
+                .play(45);
+
+        assertThat(played.lines("a/damper", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(move -> move.atUs() > 30_000_000);
     }
 
     static Stream<Arguments> commandsUnderAnExemptHold() {
