@@ -21,6 +21,7 @@ Records that wait for a slow disk (`DecisionHistory`, `VolumeStore`) still have 
 
 **Cost.** One pass over each transaction's text. A glob counts as the most that any may expand to, so with 2 GiB about 600 such `normal` transactions can wait at a node. A building answers two searches at a time.
 
-**Not mended.** Large requests are parsed on the API's threads. 120 at once, each of 220 KB of sums, stopped no node: 108 got 503. But on three cores they took 54 s, and a client's `safety` transaction got no answer within 10 s.
+**Parsing.** A trial of the new bounds sent 120 requests at once, each of 220 KB of sums, to one coordinator on three cores. It stayed up and gave 108 of them 503, but parsed them on the API's thread, and a client's `safety` transaction got no answer within 10 s.
+Lines of over 8 KiB below `safety` are now parsed on one other thread. The flood still took 54 s, and the `safety` transaction committed.
 
-**Tests.** `FloodTest`, `UnreadBatchesTest`.
+**Tests.** `FloodTest`, `UnreadBatchesTest`, `TransactionRoutesTest`, and on real processes `checks/bugs/cases/large-answers-fill-the-heap.py`.

@@ -297,7 +297,7 @@ class SignInTest(ThreeBuildings):
         self.start_campus()
         self.assertEqual(self.ask(None, "/v1/sign-in"), (200, {"available": False}))
         self.start_provider()
-        for check in (self.check_refusals, self.check_holds, self.check_endings, self.check_command_line, self.check_outage):
+        for check in (self.check_refusals, self.check_holds, self.check_namesakes, self.check_endings, self.check_command_line, self.check_outage):
             with self.subTest(check.__name__):
                 check()
 
@@ -333,6 +333,20 @@ class SignInTest(ThreeBuildings):
         self.assertEqual(owners(), ["client"])
         records = self.ask(self.admin, "/v1/audit?name=ann@example.org")[1]["records"]
         self.assertEqual((records[0]["action"]["action"], records[-1]["decision"]["by"]), ("sign-in", "ann@example.org"))
+
+    def check_namesakes(self):
+        """The provider's subject is the whole login, so these are two people with one preferred_username."""
+        first = self.sign_in("flo+ward")
+        self.commit(first, 'hold b03/f1/fan ("speed", 0)')
+        self.ask(first, "/v1/sign-out", {})
+        second = self.sign_in("flo+ward+visitors")
+        self.assertRegex(self.ask(second, "/v1/me")[1]["name"], "^flo-[0-9a-f]{8}$")
+        self.commit(second, 'release b03/f1/fan ("speed")')
+        for secret in (second, self.admin):
+            self.assertEqual(self.run_lines(secret, 'hold b03/f1/fan ("speed", 5) as client:flo')[0], 403)
+        self.assertEqual([(row["owner"], row["value"]) for row in self.ask(second, "/v1/holds?search=flo")[1]["rows"]], [("client:flo", 0)])
+        self.commit(self.sign_in("flo+ward"), 'release b03/f1/fan ("speed")')
+        self.assertEqual(self.ask(second, "/v1/holds?search=flo")[1]["rows"], [])
 
     def check_endings(self):
         first, second, third = (self.sign_in("cy+ward") for _ in range(3))

@@ -42,7 +42,7 @@ shown = lambda: [json.loads(line)["key"] for line in list(lab.lines)]
 for number in range(3):
     commit(f"before-the-watch-{number}")
 lab.spawn("watch", "watch", "--json", "--server", f"http://{proxy}", "--patience", "30", show=True)
-until("the watch", lambda: commit(f"probe-{time.time()}") or len(shown()) > 5)
+until("the watch", lambda: commit(f"probe-{time.time()}") and len(shown()) > 5)
 for key in ("first", "second", "cut", "last"):
     commit(key)
     until(key, lambda: key in shown())

@@ -2,6 +2,7 @@ package org.rouse.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -9,6 +10,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
@@ -19,6 +25,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Shown;
 import org.rouse.messages.proto.Submit;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
@@ -33,6 +40,10 @@ final class TransactionRoutes {
     private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority", "shown");
     private static final List<String> QUERY = List.of("key", "deadline_ms", "priority", "why");
     private static final int MOST_SHOWN_CHARS = 20_000;
+    private static final int PARSED_AT_ONCE_CHARS = 8 << 10;
+
+    /** Long lines take turns here, so that they hold up no other request. {@link RequestRoom} bounds those that wait. */
+    private static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true));
 
     private final Coordinator coordinator;
     private final Metrics metrics;
@@ -105,16 +116,26 @@ final class TransactionRoutes {
                 .setByHand(call.request().headers().contains("Rouse-By-Hand"))
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority));
-        List<Line> parsed = RuleText.parseLinesOf(token.owner(), lines);
+        Supplier<List<Line>> parse = () -> RuleText.parseLinesOf(token.owner(), lines);
+        Consumer<List<Line>> then = parsed -> passOn(call, fields, submit, parsed, receivedNs);
+        if (lines.length() <= PARSED_AT_ONCE_CHARS || priority == Priority.SAFETY) {
+            then.accept(parse.get());
+        } else {
+            call.await(CompletableFuture.supplyAsync(parse, PARSER), then);
+        }
+    }
+
+    private void passOn(Call call, RequestFields fields, Submit.Builder submit, List<Line> parsed, long receivedNs) {
+        TokenGrant token = call.token();
         nameOwner(token, parsed, submit);
         if (fields.has("shown")) {
-            submit.setShown(shown(fields, setting, parsed));
+            submit.setShown(shown(fields, submit.getSetting(), parsed));
         }
         String building = Names.home(parsed);
         if (building == null) {
             throw Rejection.invalid("the lines must name a bag other than the clock, so that a building can run them");
         }
-        if (priority == Priority.SAFETY && !token.isPlain()) {
+        if (submit.getUrgency() == Urgency.SAFETY && !token.isPlain()) {
             requireSafety(token, building, parsed);
         }
         Buildings.all(coordinator);

@@ -36,6 +36,24 @@ class TransactionRoutesTest extends ApiFixture {
             new Entry(Long.MIN_VALUE, Tuple.of(Value.of("a\"\n€"), Value.of(EXACT), Value.of(7), Value.of(true)));
 
     @Test
+    void aSafetyTransactionPassesLongOnesThatWaitToBeParsed() throws Exception {
+        String sums = ("put b1/log (1" + "+1".repeat(100) + ")\n").repeat(1_000);
+        int flood = 60;
+        for (int number = 0; number < flood; number++) {
+            var unused = send("operator", "POST", "/v1/transactions?key=long" + number, sums);
+        }
+        cluster.asked.take();
+
+        var unused = send("admin", "POST", "/v1/transactions?key=urgent&priority=safety", "put b1/log (1)");
+        int before = 0;
+        while (!cluster.asked.take().request().getSubmit().getKey().equals("urgent")) {
+            before++;
+        }
+
+        assertThat(before).isLessThan(flood / 2);
+    }
+
+    @Test
     void aSetpointKeepsAllItsDigitsOrIsRefused() throws Exception {
         String order = "{\"key\": \"k\", \"name\": \"b1/share\", \"why\": \"w\", \"value\": %s}";
         var unused = send("operator", "POST", "/v1/settings", order.formatted("0.333333333333333333"));
