@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,6 +27,23 @@ class MovedRuleTest {
             assertThat(operator.notes(1, "b1")).isEqualTo(1);
             operator.apply(1, Sites.kept(site, row));
         }
+    }
+
+    @Test
+    void anAlarmWhoseCauseLastsOpensInTheNewHome() {
+        SiteFiles site = Sites.of(2, RULE.formatted("when", ALWAYS, 1).replace("; end", "; alarm \"leak\"; end"));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);
+        operator.waitS(20);
+
+        operator.apply(1, Sites.kept(site, "b2,north,"));
+
+        operator.waitS(20);
+        var status = operator.cluster.node(1).status();
+        operator.waitS(2);
+        assertThat(status.join().buildings())
+                .flatExtracting(building -> requireNonNull(building.status()).getAlarmsList())
+                .filteredOn(alarm -> alarm.getText().equals("leak") && !alarm.getCauseEnded())
+                .hasSize(1);
     }
 
     @Test

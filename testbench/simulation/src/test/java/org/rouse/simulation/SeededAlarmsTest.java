@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.scenario.Fault;
 import org.rouse.site.SiteFiles;
+import org.rouse.wire.HardwareId;
 
 /**
  * A model pager that knows only what the room is like, under random readings, acknowledgements, edits and faults. Each true cause has an active
@@ -105,6 +106,30 @@ class SeededAlarmsTest {
                 compare(cause, draw != 5, !callsAgain && (isOfAProbe || !wasRestored));
             }
         }
+    }
+
+    @Test
+    void alarmsFollowTheirRenamedDeviceAndRule() {
+        SiteFiles before = replaced(site("nurses"), "rule line;", "rule line for device d in b1/co*;");
+        shop.apply(before);
+        read(900);
+        turnTheSecondProbe();
+        shop.pass(60);
+        acknowledgeAll();
+        List<Cause> causes = List.of(Cause.TOO_HIGH, Cause.RULE, Cause.SECOND_PROBE);
+        causes.forEach(cause -> compare(cause, true, true));
+
+        Map<String, String> files =
+                new HashMap<>(replaced(before, "b1/co2", "b1/co3").files());
+        files.compute("devices.csv", (name, devices) -> String.valueOf(devices)
+                .replace("\n", ",\n")
+                .replace("on_demand,", "on_demand,hardware_id")
+                .replace("b1/co3,b1/gw,5,yes,", "b1/co3,b1/gw,5,yes,%016x".formatted(HardwareId.of("b1/co2"))));
+        shop.apply(SiteFiles.of(files));
+        shop.pass(60);
+
+        causes.forEach(cause -> compare(cause, true, true));
+        assertThat(paged.values()).extracting(Alarm::getSubject).containsExactly("air:b1/co3", "line:b1/co3", "b1/co3");
     }
 
     @Test
@@ -197,6 +222,12 @@ class SeededAlarmsTest {
         return shop.ask("b1", ShardRequest.newBuilder().setStatus(true))
                 .getStatus()
                 .getAlarmsList();
+    }
+
+    private static SiteFiles replaced(SiteFiles site, String text, String replacement) {
+        Map<String, String> files = new HashMap<>(site.files());
+        files.replaceAll((name, file) -> file.replace(text, replacement));
+        return SiteFiles.of(files);
     }
 
     private SiteFiles site(String route) {

@@ -89,18 +89,13 @@ public final class RuleSuccessors {
         same.keySet().removeAll(like.keySet());
     }
 
-    /**
-     * An alarm lasts while the rule of its name matches, so a rule must raise it again under a new name. And two buildings do not install
-     * an edit at one moment, so for a while a name that another building gives away means the wrong device.
-     */
+    /** Two buildings do not install an edit at one moment, so for a while a name that another building gives away means the wrong device. */
     private boolean canKeepItsMatch(PlannedRule rule, PlannedRule heir) {
-        return (rule.name().equals(heir.name())
-                        || parsed(rule).lines().stream().noneMatch(line -> Names.ALARMS.equals(line.bag())))
-                && Stream.concat(parsed(rule).when().stream(), parsed(heir).when().stream())
-                        .map(Line::bag)
-                        .noneMatch(bag -> bag != null
-                                && reused.contains(bag)
-                                && !Names.building(bag).equals(rule.home()));
+        return Stream.concat(parsed(rule).when().stream(), parsed(heir).when().stream())
+                .map(Line::bag)
+                .noneMatch(bag -> bag != null
+                        && reused.contains(bag)
+                        && !Names.building(bag).equals(rule.home()));
     }
 
     /** Without this, a new threshold in one template would have all its rules parsed twice more. */

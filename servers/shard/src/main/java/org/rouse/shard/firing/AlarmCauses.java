@@ -10,6 +10,7 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Aggregate;
@@ -24,6 +25,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -87,15 +89,27 @@ final class AlarmCauses {
     }
 
     /** False only if the cause is absent. */
-    boolean mayLast(String text, boolean hasFired) {
-        List<Line> authors = alarmLines.stream()
-                .filter(line -> AlarmText.mayComeFrom(line.expressions(), text))
-                .toList();
+    boolean mayLast(Alarm alarm) {
+        List<Line> authors = authorsOf(alarm);
         Bags bags = inputs.view(List.of());
-        // An edit has changed the words, and the old ones stand until the new have been raised.
         return authors.isEmpty()
-                ? areAny() && !hasFired && mayHold(bags)
-                : authors.stream().anyMatch(line -> mayHold(namedIn(text, line, bags)));
+                ? areAny() && !isReworded(alarm) && mayHold(bags)
+                : authors.stream().anyMatch(line -> mayHold(namedIn(alarm.getText(), line, bags)));
+    }
+
+    private List<Line> authorsOf(Alarm alarm) {
+        return alarmLines.stream()
+                .filter(line -> AlarmText.mayComeFrom(line.expressions(), alarm.getText()))
+                .toList();
+    }
+
+    /** An edit has changed the rule's words, and the old ones stand until the new have been raised. */
+    private boolean isReworded(Alarm old) {
+        return context.state().alarms().all().stream()
+                .anyMatch(other -> other.getKind().equals(old.getKind())
+                        && other.getSubject().equals(old.getSubject())
+                        && RaisedAlarms.lasts(other)
+                        && !authorsOf(other).isEmpty());
     }
 
     /** The bags without the tuples that would give the line other words. */

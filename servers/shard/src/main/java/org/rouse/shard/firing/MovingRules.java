@@ -1,13 +1,16 @@
 package org.rouse.shard.firing;
 
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.RuleProgress;
+import org.rouse.rules.Rule;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Rest;
+import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.shard.state.ShardState;
 
-/** Reads a rule's match, timer and rest in the home that it leaves, and logs them in its next. */
+/** Reads a rule's match, timer, rest and alarms in the home that it leaves, and logs them in its next. */
 public final class MovingRules {
     /** An edit that is lost delays a firing by this much, and a slower one lets the old home fire again. */
     static final long LONGEST_HANDOVER_US = 10_000_000;
@@ -27,6 +30,11 @@ public final class MovingRules {
         if (restingUs != null) {
             progress.setRestedForUs(restingUs == ShardState.UNDATED ? 0 : context.steadyUs() - restingUs);
         }
+        Rule moving = context.plan().rules().get(rule);
+        context.state().alarms().all().stream()
+                .filter(alarm -> moving != null && alarm.getSubject().equals(moving.name()))
+                .filter(alarm -> alarm.getKind().equals(RaisedAlarms.KIND) && RaisedAlarms.lasts(alarm))
+                .forEach(alarm -> progress.addAlarms(alarm.getText()));
         return progress.build();
     }
 
@@ -41,6 +49,16 @@ public final class MovingRules {
                                     .setSinceSteadyUs(context.steadyUs() - progress.getMatchedForUs())
                                     .setFired(progress.hasFiredWith())
                                     .setSignature(progress.getFiredWith())));
+        }
+        Rule arrived = context.plan().rules().get(progress.getRule());
+        if (arrived != null) {
+            progress.getAlarmsList().forEach(text -> context.log()
+                    .record(Fact.newBuilder()
+                            .setRaised(Alarm.newBuilder()
+                                    .setKind(RaisedAlarms.KIND)
+                                    .setSubject(arrived.name())
+                                    .setText(text)
+                                    .setSinceUs(context.loop().wallUs()))));
         }
         if (progress.hasRestedForUs()) {
             context.log()

@@ -188,8 +188,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         return switch (alarm.getKind()) {
             case RaisedAlarms.UNWORKABLE -> isUnknown;
             case RaisedAlarms.BLOCKED -> isUnknown || owed != null || (mark != null && !mark.getFired());
-            default ->
-                isUnknown || awaitsARestore || alarmCauses.mayLast(alarm.getText(), mark != null && mark.getFired());
+            default -> isUnknown || awaitsARestore || alarmCauses.mayLast(alarm);
         };
     }
 

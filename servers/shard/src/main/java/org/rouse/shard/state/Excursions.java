@@ -88,6 +88,16 @@ public final class Excursions {
                 .build());
     }
 
+    void rename(AlarmRenames renames) {
+        List<Excursion> running = open.values().stream()
+                .map(excursion -> excursion.toBuilder()
+                        .setLimit(renames.subject(ALARM_KIND, excursion.getLimit()))
+                        .build())
+                .toList();
+        open.clear();
+        running.forEach(excursion -> open.put(keyOf(excursion), excursion));
+    }
+
     void readFrom(StateImage image) {
         for (Excursion excursion : image.getExcursionsList()) {
             if (excursion.getOver()) {

@@ -20,6 +20,7 @@ final class Installation {
         Inheritance inheritance =
                 Inheritances.of(plan.source(), state.plan.source().getVersion());
         Map<String, List<Tuple>> inherited = Inheritances.tuples(state, inheritance);
+        AlarmRenames.carryOut(state, plan, inheritance);
         Inheritances.moveRules(state, inheritance, plan);
         Map<String, IndexedBag> followed = new HashMap<>();
         if (state.factVersion >= 3) {

@@ -87,6 +87,10 @@ public final class OpenConditions {
         }
     }
 
+    void rename(AlarmRenames renames) {
+        open.replaceAll((id, alarm) -> renames.renamed(alarm));
+    }
+
     void acknowledge(Acknowledge order) {
         open.computeIfPresent(order.getCondition(), (id, alarm) -> marked(alarm, order));
         changes++;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
@@ -115,6 +116,20 @@ public final class RaisedAlarms {
                         .setDetail(LimitSide.toldBy(alarm.getText()).detail)
                         .build()
                 : alarm;
+    }
+
+    /** One keeps its old name if another alarm, which stays, has the new one. */
+    void rename(AlarmRenames renames) {
+        List<Alarm> before = List.copyOf(open.values());
+        Set<AlarmKey> staying = before.stream()
+                .filter(alarm -> renames.renamed(alarm).equals(alarm))
+                .map(AlarmKey::ofRaised)
+                .collect(Collectors.toSet());
+        open.clear();
+        for (Alarm alarm : before) {
+            Alarm next = staying.contains(AlarmKey.ofRaised(renames.renamed(alarm))) ? alarm : renames.renamed(alarm);
+            open.put(AlarmKey.ofRaised(next), next);
+        }
     }
 
     void escalate(Alarm order) {

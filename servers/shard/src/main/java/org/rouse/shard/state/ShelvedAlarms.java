@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
@@ -36,6 +37,14 @@ public final class ShelvedAlarms {
 
     void follow(Shelving order) {
         all.compute(key(order), (same, earlier) -> order.getUntilSteadyUs() == 0 ? null : order);
+    }
+
+    void rename(AlarmRenames renames) {
+        List<Shelving> before = List.copyOf(all.values());
+        all.clear();
+        before.forEach(shelving -> follow(shelving.toBuilder()
+                .setSubject(renames.subject(shelving.getKind(), shelving.getSubject()))
+                .build()));
     }
 
     void writeTo(BuildingImage.Oversight.Builder backup, long steadyUs) {
