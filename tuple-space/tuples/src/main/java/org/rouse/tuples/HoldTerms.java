@@ -10,6 +10,9 @@ import java.util.zip.CRC32;
 public final class HoldTerms {
     public static final long LONGEST_BRIEF_MS = 60_000;
 
+    /** More milliseconds than any hold lasts. */
+    private static final int SHORT_REMAINDER = 1 << 30;
+
     private HoldTerms() {}
 
     /**
@@ -36,6 +39,16 @@ public final class HoldTerms {
     /** What is left of a long hold, as a snapshot gives it: never so little that the device would take it for a brief one. */
     public static int leftOfLong(long leftMs) {
         return (int) Math.max(leftMs, LONGEST_BRIEF_MS + 1);
+    }
+
+    /** The same for firmware that {@linkplain Nameplate#TAKES_SHORT_REMAINDERS can tell} the last minute of a long hold from a brief one. */
+    public static int markedLeftOfLong(long leftMs) {
+        return (int) (isBrief(leftMs) ? SHORT_REMAINDER + leftMs : leftMs);
+    }
+
+    /** What is left of a long hold in its last minute, if that is what a snapshot's time says. Otherwise zero. */
+    public static int shortRemainderMs(int lastsMs) {
+        return Math.max(0, lastsMs - SHORT_REMAINDER);
     }
 
     /** What stands on the radio for an output's holds that are not brief, given their tuple ids in any order. It is never zero. */

@@ -31,6 +31,9 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, firmware speaks version 4, and so can count a hold from its stage's start. */
     public static final int SPEAKS_PROTOCOL_4 = 3;
 
+    /** From this revision on, a snapshot can tell firmware that under a minute is left of a long hold. */
+    public static final int TAKES_SHORT_REMAINDERS = 4;
+
     /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
     public static final int BOARD_POINTS = 32;
 

@@ -15,9 +15,10 @@ import org.rouse.tuples.HoldTerms;
 /**
  * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
  * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
- * The end of a long one is reported, and so is that of one with a shared start.
+ * The end of a long one is reported, and so is that of one with a shared start, or that a boot ends.
  */
 public final class HoldTimers {
+    private static final long AT_BOOT_US = 0;
     private static final int NOTES_A_HOLD = 20;
     private static final long LONGEST_BETWEEN_NOTES_MS = 300_000;
 
@@ -36,7 +37,7 @@ public final class HoldTimers {
         this.sampler = sampler;
         memory.holds().all().stream()
                 .filter(hold -> HoldTerms.isBrief(hold.op().lastsMs()))
-                .forEach(hold -> dueUsById.put(hold.id(), 0L));
+                .forEach(hold -> dueUsById.put(hold.id(), AT_BOOT_US));
     }
 
     public void tick() {
@@ -86,6 +87,7 @@ public final class HoldTimers {
                 hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
         if (dueUs <= nowUs) {
             boolean reports = reportsAll
+                    || dueUs == AT_BOOT_US
                     || memory.holds().isRunning(hold)
                     || !HoldTerms.isBrief(hold.op().lastsMs());
             changes.write(new Change.Lapsed(

@@ -16,6 +16,8 @@ import org.rouse.wire.Op;
  * Reports the beginning of a brief hold whose commit may have been long on its way. The commit was decided while the device had its
  * lock, so a young lock proves that it was prompt. Then the shard's own date is good enough, and no frame is spent. A hold
  * with a shared start needs no report either.
+ *
+ * <p>The beginning of a long hold is always reported, since a power cut can put off the acknowledgement that the shard would count from.
  */
 final class LateHolds {
     private static final long PROMPT_US = 500 * Uptime.MS;
@@ -23,7 +25,7 @@ final class LateHolds {
     private final BoardServices board;
     private final Memory memory;
     private final Sampler sampler;
-    /** The locks that have a brief hold. */
+    /** The locks that have a timed hold. */
     private final Map<Long, Long> lockedUsByNumber = new HashMap<>(0);
 
     /** A lock from before the power cut may be of any age. */
@@ -40,9 +42,10 @@ final class LateHolds {
             for (Change.Holding hold : memory.holds().all()) {
                 Long lockedUs = lockedUsByNumber.get(DeviceTupleIds.partNumber(hold.id()));
                 if (lockedUs != null
-                        && isBriefHold(hold.op())
+                        && isTimedHold(hold.op())
                         && !memory.holds().isRunning(hold)
-                        && board.uptimeUs() - lockedUs >= PROMPT_US) {
+                        && (board.uptimeUs() - lockedUs >= PROMPT_US
+                                || !HoldTerms.isBrief(hold.op().lastsMs()))) {
                     sampler.beganLate(hold);
                 }
             }
@@ -56,14 +59,14 @@ final class LateHolds {
     private void noteLocks(long lockedUs) {
         for (Lock lock : memory.locks()) {
             for (Op op : lock.ops()) {
-                if (isBriefHold(op)) {
+                if (isTimedHold(op)) {
                     lockedUsByNumber.putIfAbsent(lock.number(), lockedUs);
                 }
             }
         }
     }
 
-    private static boolean isBriefHold(Op op) {
-        return op instanceof Op.Hold hold && HoldTerms.isBrief(hold.lastsMs());
+    private static boolean isTimedHold(Op op) {
+        return op instanceof Op.Hold hold && hold.lastsMs() > 0;
     }
 }

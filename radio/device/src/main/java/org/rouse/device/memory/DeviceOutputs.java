@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Op;
 
@@ -24,9 +25,13 @@ final class DeviceOutputs {
             if (tuple.level() == 0) {
                 bag.add(tuple.point(), new StoredTuple(tuple.id(), tuple.value(), 0));
             } else {
+                int shortMs = HoldTerms.shortRemainderMs(tuple.lastsMs());
+                int lastsMs = shortMs > 0 ? HoldTerms.leftOfLong(shortMs) : tuple.lastsMs();
                 holds.add(new Change.Holding(
-                        tuple.id(),
-                        new Op.Hold(tuple.point(), tuple.level(), tuple.owner(), tuple.value(), tuple.lastsMs())));
+                        tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.owner(), tuple.value(), lastsMs)));
+                if (shortMs > 0) {
+                    holds.age(new Change.Aged(tuple.id(), shortMs));
+                }
             }
         }
     }

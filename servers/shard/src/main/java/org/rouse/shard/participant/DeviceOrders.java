@@ -23,10 +23,12 @@ import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
 /** What the shard tells devices. Whatever rests on a fact, a floor included, leaves only once that is committed. */
@@ -171,9 +173,15 @@ final class DeviceOrders {
                         .setValue(tuple.getFields(1))
                         .setLevel(DeviceLines.level(op.getPriority()))
                         .setOwner(HoldTerms.digest(op.getOwner()))
-                        .setLastsMs(ActuatorHolds.isTimed(hold) ? HoldTerms.leftOfLong(leftMs) : 0));
+                        .setLastsMs(ActuatorHolds.isTimed(hold) ? asTold(device, leftMs) : 0));
             }
         }
+    }
+
+    private int asTold(DeviceSpec device, long leftOfLongMs) {
+        return ConfigurationCheck.hasRevision(context.state(), device, Nameplate.TAKES_SHORT_REMAINDERS)
+                ? HoldTerms.markedLeftOfLong(leftOfLongMs)
+                : HoldTerms.leftOfLong(leftOfLongMs);
     }
 
     static Effort effort(Branch branch) {

@@ -38,12 +38,14 @@ import org.rouse.shard.state.JoinSnapshots;
 import org.rouse.shard.state.SkippedReadings;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.IndexedBag;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
     static final int MOST_EARLY_SAMPLES = 256;
     private static final int JOINS_AT_ONCE = 8;
+    private static final long DRIFT_ONE_IN = 5_000;
     private static final long HOLDS_LOOK_EVERY_US = 200_000;
 
     private final LeaderContext context;
@@ -401,6 +403,7 @@ public final class Devices implements Cells.Listener {
                     WiredSpecs.isWired(device) ? "lost its gateway" : "lost power");
         } else if (sample.getKind() == Sample.Kind.READING) {
             timedParts.reported(name, takenUs, sample);
+            dateLongHold(state, sample, takenUs);
         }
         context.log()
                 .recordAsOf(
@@ -444,6 +447,22 @@ public final class Devices implements Cells.Listener {
         context.agenda().matchNow();
         if (state.hasExpiries()) {
             expiry.expire(name, lostCount ? Long.MAX_VALUE : context.steadyUs());
+        }
+    }
+
+    /**
+     * Counts a long hold from its device's report, if a power cut has kept that and its acknowledgement back. The device had power
+     * from the sample before to this one, so this is dated as well as that, but for the drift of its clock.
+     */
+    private void dateLongHold(DeviceState state, Sample reading, long takenUs) {
+        for (Holding hold :
+                reading.hasAfterPreviousMs() && !state.isLooselyDated() ? state.holds() : List.<Holding>of()) {
+            if (!ActuatorHolds.isBrief(hold)
+                    && !hold.getShared()
+                    && reading.getValue().getInteger() == HoldTerms.beginningOf(ActuatorHolds.id(hold))) {
+                long driftUs = reading.getAfterPreviousMs() * 1000 / DRIFT_ONE_IN;
+                context.log().recordLazily(ActuatorHolds.start(hold, Math.min(context.steadyUs(), takenUs + driftUs)));
+            }
         }
     }
 
