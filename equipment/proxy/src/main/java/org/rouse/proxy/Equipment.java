@@ -99,7 +99,8 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
                 point.hasInitial() ? Protos.value(point.getInitial()) : null,
                 0,
                 number(deadband),
-                relinquishes);
+                relinquishes,
+                false);
     }
 
     /** Changes when the stored state would mean something else, or belong to other equipment. */

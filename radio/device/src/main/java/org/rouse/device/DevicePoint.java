@@ -11,6 +11,7 @@ import org.rouse.tuples.Value;
  * @param expiresMs how long an event waits to be taken, or zero for ever
  * @param deadband how far a sensor may stray from its last reading without a new one
  * @param relinquishes whether the output has a value of its own to go back to, so that a hold needs no base value
+ * @param momentary whether a put is a one-time command, after which the output rests at its initial value
  */
 public record DevicePoint(
         String name,
@@ -21,7 +22,8 @@ public record DevicePoint(
         @Nullable Value initial,
         long expiresMs,
         @Nullable BigDecimal deadband,
-        boolean relinquishes) {
+        boolean relinquishes,
+        boolean momentary) {
     public DevicePoint(
             String name,
             Role role,
@@ -31,7 +33,7 @@ public record DevicePoint(
             @Nullable Value initial,
             long expiresMs,
             @Nullable BigDecimal deadband) {
-        this(name, role, type, min, max, initial, expiresMs, deadband, false);
+        this(name, role, type, min, max, initial, expiresMs, deadband, false, false);
     }
 
     public DevicePoint(

@@ -49,7 +49,9 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
                     point.max(),
                     role == DevicePoint.Role.SENSOR ? null : point.initial(),
                     point.expiry() == null ? 0 : Math.max(1, point.expiry().toMillis()),
-                    point.deadband()));
+                    point.deadband(),
+                    false,
+                    point.momentary()));
         }
         long hardwareId = device.hardwareId() != null ? device.hardwareId() : HardwareId.of(device.name(), unit);
         Provisioning provisioning = new Provisioning(

@@ -1,5 +1,7 @@
 package org.rouse.device.flash;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,8 +92,8 @@ public final class Journal implements ChangeLog {
     public void redoLastRecord() {
         for (int point = 0; point < memory.points().size(); point++) {
             StoredTuple tuple = memory.output(point);
-            if (tuple != null) {
-                align(point, tuple.value());
+            if (tuple != null && !board.position(point).equals(Optional.of(tuple.value()))) {
+                align(point, requireNonNull(memory.outputAtBoot(point)).value());
             }
         }
         if (!lastEffects.isEmpty()) {

@@ -43,6 +43,24 @@ final class DeviceOutputs {
         return hold != null || bag.of(point).isEmpty() ? hold : bag.of(point).get(0);
     }
 
+    /** The same when power returns, which gives no momentary command again, and ends a brief hold of one. */
+    @Nullable
+    StoredTuple outputAtBoot(int point) {
+        StoredTuple output = output(point);
+        boolean staysHeld = holds.all().stream()
+                .anyMatch(hold -> hold.tuple().equals(output)
+                        && !HoldTerms.isBrief(hold.op().lastsMs()));
+        return output == null || staysHeld ? output : atRest(point, output);
+    }
+
+    /** What an old command leaves of itself. */
+    private StoredTuple atRest(int point, StoredTuple command) {
+        DevicePoint spec = points.get(point);
+        return spec.momentary()
+                ? new StoredTuple(command.id(), requireNonNull(spec.initial()), command.atMs())
+                : command;
+    }
+
     /** {@code spentMs} is how much of its timed holds' time has gone, if they count from their stage's start. */
     void perform(Lock lock, OptionalLong spentMs, List<OutsideEffect> effects) {
         long number = lock.number();
@@ -87,7 +105,9 @@ final class DeviceOutputs {
     private void follow(long number, int point, @Nullable StoredTuple before, List<OutsideEffect> effects) {
         StoredTuple now = output(point);
         if (now != null && !now.equals(before)) {
-            effects.add(new OutsideEffect.Act(number, point, now));
+            boolean isNew = number > 0 && DeviceTupleIds.partNumber(now.id()) == number;
+            effects.add(new OutsideEffect.Act(
+                    number, point, isNew || holds.highest(point) != null ? now : atRest(point, now)));
         }
     }
 

@@ -247,6 +247,10 @@ public final class Memory {
         return deviceOutputs.output(point);
     }
 
+    public @Nullable StoredTuple outputAtBoot(int point) {
+        return deviceOutputs.outputAtBoot(point);
+    }
+
     public Backlog backlog() {
         return backlog;
     }

@@ -38,6 +38,7 @@ final class Stage {
     private final Path folder;
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua\n");
     private final StringBuilder points = new StringBuilder();
+    private final List<String> momentary = new ArrayList<>();
     private final StringBuilder links = new StringBuilder("device,hops,loss\n");
     private final StringBuilder rules = new StringBuilder();
     private final List<Row> stimuli = new ArrayList<>();
@@ -136,6 +137,11 @@ final class Stage {
 
     Stage sample(long atMs, String device, String point, long value) {
         return shows(atMs, device, point, String.valueOf(value));
+    }
+
+    Stage momentaryActuator(String name) {
+        momentary.add(name);
+        return actuators(name);
     }
 
     Stage actuators(String... names) {
@@ -302,8 +308,10 @@ final class Stage {
                 "site/points.csv",
                 points.toString()
                         .lines()
-                        .map(row -> row + "," + (row.contains(",sensor,") ? deadband : "") + "\n")
-                        .collect(joining("", "device,point,role,type,min,max,initial,expires_s,deadband\n", "")));
+                        .map(row -> row + "," + (row.contains(",sensor,") ? deadband : "")
+                                + (momentary.contains(row.substring(0, row.indexOf(','))) ? ",yes\n" : ",\n"))
+                        .collect(joining(
+                                "", "device,point,role,type,min,max,initial,expires_s,deadband,momentary\n", "")));
         write("site/rules/case.rules", rules);
         write("links.csv", links);
         write(
