@@ -230,6 +230,9 @@ final class PriorityArray {
         position = line.tuple();
         if (isOwnPut(line)) {
             base = line.tuple();
+        } else if (holds.all().isEmpty() && base != null && device.restOf(base) != null) {
+            // A momentary command is given once, so its output falls back to rest.
+            base = device.restOf(base);
         }
         Hold top = holds.top();
         if (!Objects.equals(position, due())) {
