@@ -10,3 +10,4 @@ by the recovery itself, so they are carried out again. Having receivers remember
 **Cost.** What is dropped may never have run. A plain `pause` drops nothing, so one that follows old disks on all coordinators can still repeat a stage.
 
 **Tests.** `PutAtAnotherSiteTest#aPutThatALostLogMayHaveSentIsGivenUpWithAnAlarm` and `RestoredPartsTest#aMomentaryCommandThatWaitedAtTheBackupIsNotGivenASecondTime`.
+The case in `checks/bugs` waited for every part to be `applied`, and now accepts `dropped` as an end too.

@@ -17,7 +17,8 @@ lab = Lab({
 }, nodes=3, spare=1)
 bag = lab.bag
 doses = lambda: lab.acts("a/pump").count('("dose", 5)')
-done = lambda: {part["state"] for part in lab.call("GET", "/v1/transactions?key=k").get("parts", [])} == {"applied"}
+states = lambda: {part["state"] for part in lab.call("GET", "/v1/transactions?key=k").get("parts", [])}
+done = lambda: states() == {"applied"}
 lab.start(sites={4: "north"})
 lab.devices("a/valve", "a/pump")
 until("three replicas", lambda: all(node["safe_to_restart"] for node in lab.call("GET", "/v1/status")["coordinators"][:3]))
@@ -40,7 +41,7 @@ staged([2] in bag("a/notes"), "the survivor lacks the commit")
 lab.must("apply", "site", "--patience", "60")
 lab.run("compare")
 lab.must("resume", "--yes")
-until("the commit to be over", done)
+until("the commit to be over", lambda: states() - {"dropped"} == {"applied"})
 within(8, lambda: doses() > 1)
 lab.run("history", "--limit", "8")
 lab.run("alarms")
