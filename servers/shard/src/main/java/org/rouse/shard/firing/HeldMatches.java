@@ -80,6 +80,9 @@ final class HeldMatches {
 
     private @Nullable Long leftOutSinceUs;
 
+    /** While a change to a bag that the rule takes from is reviewed: when that happened, if the news of it came late. */
+    private @Nullable Long queuedUs;
+
     /** The foremost match that has yet to commit. */
     private record Wait(long sinceUs, List<Effect.Take> events) {}
 
@@ -153,14 +156,30 @@ final class HeldMatches {
 
     /** Notes whether the bag has a safety command that is newer than the waiting match, so that the rule has to be reviewed. */
     boolean isOvertakenAt(String bag) {
-        SafetyCommand command = context.plan().devices().containsKey(bag)
-                ? context.state().device(bag).newestSafetyCommand()
-                : null;
-        isOvertaken |= wait != null && command != null && wait.sinceUs < command.getSteadyUs();
+        isOvertaken |= wait != null && hasSafetyCommandAfter(bag, wait.sinceUs);
         return isOvertaken;
     }
 
+    private boolean hasSafetyCommandAfter(String bag, long atUs) {
+        SafetyCommand command = context.plan().devices().containsKey(bag)
+                ? context.state().device(bag).newestSafetyCommand()
+                : null;
+        return command != null && command.getSteadyUs() > atUs;
+    }
+
+    void noteQueued(@Nullable Long atUs) {
+        queuedUs = atUs;
+    }
+
+    /** Ends a review. */
     void logIfAtRisk() {
+        // An event may be older than its match at the head of the queue, or than the one that it waits behind.
+        if (queuedUs != null && wait != null && !wait.events.isEmpty()) {
+            long occurredUs = queuedUs;
+            wait = new Wait(Math.min(wait.sinceUs, occurredUs), wait.events);
+            isOvertaken |= Lists.any(commanded, bag -> hasSafetyCommandAfter(bag, occurredUs));
+        }
+        queuedUs = null;
         if (wait != null && isOvertaken) {
             logWait();
             isClosed = true;
@@ -274,7 +293,7 @@ final class HeldMatches {
         List<HeldUp.Queue> queues = queues();
         if (anyIsLeft && isClosed) {
             if (leftOutSinceUs == null && !held.getWaitingList().containsAll(queues)) {
-                leftOutSinceUs = context.steadyUs();
+                leftOutSinceUs = requireNonNullElse(queuedUs, context.steadyUs());
             }
             return held;
         }

@@ -152,6 +152,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     /** Brings the match up to date with the bags, and starts or cancels firings to suit.  */
     final void review() {
+        held.noteQueued(taken.contains(changed) ? changedUs : null);
         reviewIfPossible();
         if (!retired) {
             held.logIfAtRisk();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,6 +141,33 @@ class OlderThanSafetyTest {
         }
 
         assertThat(stage.play(90).moves("a/gas")).endsWith(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a/gas, 1, false",
+        "a/gas, 0, false",
+        "a/gas, 1, true",
+        "a/gas, 0, true",
+        "b/gas, 1, false",
+        "b/gas, 0, false",
+        "b/gas, 1, true",
+        "b/gas, 0, true"
+    })
+    void eachEventThatIsReportedLateCountsFromWhenItOccurred(String gas, int first, boolean besideAReading) {
+        Stage stage = kitchen(gas)
+                .path(3, 0.2)
+                .eventLasting("a/button", 120)
+                .rules(lines("rule cook; when; " + (besideAReading ? "rd a/hob ('v', 0); " : "")
+                        + "get a/button ('v', ?x); do; put " + gas + " ('v', ?x); end"))
+                .fault("at: 3s, do: jam, target: device a/button, for: 27s")
+                .sample(4_000, "a/button", first, "")
+                .sample(100_000, "a/button", 2, "");
+        for (int atMs = 5_000; atMs < 15_000; atMs += 300) {
+            stage.sample(atMs, "a/button", 1, "");
+        }
+
+        assertThat(stage.play(110).moves(gas)).doesNotContain(1L).endsWith(2L);
     }
 
     private Stage kitchen(String gas) {
