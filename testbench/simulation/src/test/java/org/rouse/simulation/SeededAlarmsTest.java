@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -130,6 +131,27 @@ class SeededAlarmsTest {
 
         causes.forEach(cause -> compare(cause, true, true));
         assertThat(paged.values()).extracting(Alarm::getSubject).containsExactly("air:b1/co3", "line:b1/co3", "b1/co3");
+    }
+
+    @Test
+    @KnownBug(name = "far-broken-probe-ends-an-alarm", failsWith = "the alarm's cause has ended")
+    void aRulesAlarmOutlastsABrokenProbeInAnotherBuilding() {
+        shop.apply(
+                replaced(
+                        site("nurses"),
+                        "rule line; when;",
+                        "rule far; when; none b2/notes (1); rd b1/co2 (\"ppm\", > 800); do; put b2/notes (2); put b2/valve (\"open\", 1); alarm \"far\"; end\nrule line; when;"));
+        read(900);
+        shop.pass(20);
+        read(BROKEN);
+        shop.pass(20);
+
+        assertThat(shop.ask("b2", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarms(0)
+                        .getCauseEnded())
+                .as("the alarm's cause has ended")
+                .isFalse();
     }
 
     @Test
