@@ -8,12 +8,14 @@ from pathlib import Path
 
 from by_hand import ClusterCase, kill, type_in
 from campus import ROUSE, until
+from clerks import Clerks
 from next_release import next_release
 from visitors import Visitors
 
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
 SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
 THIRD_RELEASE = os.environ.get("ROUSE_0_3_0")
+FOURTH_RELEASE = os.environ.get("ROUSE_0_4_0")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
@@ -127,6 +129,38 @@ class UpgradeTest(ClusterCase):
         status = self.rouse("status")
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
+
+    @unittest.skipUnless(FOURTH_RELEASE, "set ROUSE_0_4_0 to the launcher of a build of 0.4.0")
+    def test_a_loaded_cluster_of_the_fourth_release_can_go_back_before_its_last_node_and_is_upgraded_without_loss(self):
+        self.launcher = FOURTH_RELEASE
+        self.write_site({**SITE, "rules/orders.rules": Clerks.BAGS})
+        self.issue(5)
+        self.coordinators = self.start_coordinators()
+        with self.start_site() as visitors, Clerks(self) as clerks:
+            for self.launcher, numbers in (ROUSE, [1, 2, 3, 4]), (FOURTH_RELEASE, [1, 2, 3, 4]), (ROUSE, [5, 4, 3, 2, 1]):
+                for number in numbers:
+                    self.assertEqual(self.rouse("status")["cluster_version"], 4)
+                    self.restart(number)
+                    visitors.await_more(5)
+                    clerks.await_more(20)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 4)
+            for name in "b1/spare", "b1/gw":
+                self.gateways[name].stop()
+                self.start_gateway(name).printed("running")
+                visitors.await_more(20)
+
+        self.assert_each_admitted_once(visitors, f"from 0.4.0, beside {len(clerks.numbers)} orders")
+        self.assertCountEqual(clerks.filed(), [list(order) for order in clerks.numbers.items()])
+        self.assertEqual(sorted(clerks.numbers.values()), list(range(len(clerks.numbers))))
+        first = next(iter(clerks.numbers))
+        self.assertEqual(clerks.order(first), clerks.numbers[first], "a key from before the upgrade keeps its answer")
+        self.assertEqual(self.tuples("b1/next"), [[len(clerks.numbers)]])
+        until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
+        self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
+
+        self.launcher = FOURTH_RELEASE
+        self.coordinators[3].stop()
+        self.assertEqual(self.start_coordinator(3).process.wait(120), 70)
 
     @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
     def test_a_cluster_of_the_third_release_is_upgraded_in_turn_while_rules_fire(self):
@@ -255,6 +289,7 @@ class UpgradeTest(ClusterCase):
         pending.process.send_signal(signal.SIGSTOP)
         slow.process.send_signal(signal.SIGCONT)
         client.printed("b1/pending is pending")
+        until("b1/slow to be free", lambda: {"device": "b1/slow", "state": "applied"} in self.rouse("outcome", "pending")["parts"])
         kill(lock("b1/locked", cell, "undecided"))
 
         stopped = time.monotonic()
@@ -269,8 +304,6 @@ class UpgradeTest(ClusterCase):
             kill(firmware)
         cell = self.start_devices("--elsewhere", ",".join(alone))
         pending = self.start_devices("--device", "b1/pending")
-        cell.printed(r'b1/lamp act \("level", 7\)')
-        serving = time.monotonic()
         pending.printed(r'act \("level", 1\)')
         cell.printed("b1/locked unlock")
         settled = time.monotonic()
@@ -278,17 +311,20 @@ class UpgradeTest(ClusterCase):
         self.assertEqual(self.rouse("outcome", "undecided")["reason"], "failover")
         self.assertNotIn("b1/locked act", cell.text())
         self.assertNotIn("restore", cell.text() + pending.text())
-        self.assertEqual(self.tuples("b1/admitted"), [[7]])
-        self.assertNotIn('b2/lamp act ("level", 7)', cell.text())
+        until("the badge", lambda: self.tuples("b1/door") == [["badge", 7]])
+        self.assertEqual(self.tuples("b1/admitted"), [], "the whole rule waits for the hold on one of its lamps")
+        self.assertNotIn('lamp act ("level", 7)', cell.text())
         self.rouse("txn", "--priority", "manual", 'release b2/lamp ("level")')
+        cell.printed(r'b1/lamp act \("level", 7\)')
         cell.printed(r'b2/lamp act \("level", 7\)')
+        self.assertEqual(self.tuples("b1/admitted"), [[7]])
 
         slow.process.send_signal(signal.SIGCONT)
         until("the old firmware to be named", lambda: "b1/slow speaks version 1" in self.run_rouse("alarms").stdout)
-        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 3\nb1/slow .* 1\n")
+        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 4\nb1/slow .* 1\n")
         kill(slow)
         self.start_devices("--device", "b1/slow")
         until("the alarm to clear", lambda: "protocol" not in self.run_rouse("alarms").stdout)
         self.assertEqual(self.rouse("put", "b1/slow", '("level", 2)', "--wait")["outcome"], "committed")
         self.assertFalse(self.rouse("apply", "site")["warnings"])
-        print(f"\nfrom 0.1.0: the first firing after {serving - stopped:.1f} s, all settled after {settled - stopped:.1f} s")
+        print(f"\nfrom 0.1.0: all settled after {settled - stopped:.1f} s")

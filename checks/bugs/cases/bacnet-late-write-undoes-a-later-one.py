@@ -10,11 +10,14 @@ from rig.case import CONTROL, need, say, until, verdict, within
 from rig.lab import Lab
 from rig.wires import Wire
 
-down, retransmitted = threading.Event(), threading.Event()
+armed, down, retransmitted = threading.Event(), threading.Event(), threading.Event()
 
 
 class LateWire(Wire):
     def carry(self, data, sink, is_request):
+        if armed.is_set() and data.startswith(b"POST"):
+            armed.clear()
+            down.set()
         if down.is_set():
             retransmitted.wait()
         sink.sendall(data)
@@ -29,9 +32,10 @@ lab.start()
 lab.devices("h/fan")
 front_end = start_server(lab, "--server", LateWire(lab.apis[1]).url)
 fan = served(AO, "h/fan speed")
-down.set()
-say("the line stalls, and the front end writes 80")
+armed.set()
+say("the front end writes 80, and the line stalls as that is sent on")
 need(front_end.write(fan, 80, 8, patience=3) is None, "the first write was answered")
+staged(down.is_set(), "the first write was not sent on")
 within(20, lambda: '"speed", 80' in lab.log("server"))
 down.clear()
 say("the line is back")

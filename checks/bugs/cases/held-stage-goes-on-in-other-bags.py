@@ -17,14 +17,13 @@ do
   put h/damper ("position", 100)
 end
 """))
-commit = lambda lines, **more: lab.commit(lines, **more)
 lab.start()
 lab.devices("h/fan", "h/damper")
 until("the equipment", lambda: lab.device("h/valve")[0] == "ok")
 time.sleep(3)
 bridge.busy = True
-commit('put h/valve ("position", 100); then; put h/fan ("speed", 80); ' + ('put h/damper ("position", 100)' if CONTROL else 'put h/state ("running")'))
-commit('hold h/fan ("speed", 0)', priority="safety")
+lab.commit('put h/valve ("position", 100); then; put h/fan ("speed", 80); ' + ('put h/damper ("position", 100)' if CONTROL else 'put h/state ("running")'))
+lab.commit('hold h/fan ("speed", 0)', priority="safety")
 bridge.busy = False
 until("the valve", lambda: bridge.words[1, "holding", 0] == 100)
 opened = within(12, lambda: "100" in (lab.output("h/damper") or ""))

@@ -9,14 +9,13 @@ from rig.modbus import Busy, plant
 
 bridge = Busy()
 lab = Lab(plant(bridge, ["h/valve,position", "h/heater,level"], ["h/fan,speed", "h/damper,position"], "bag h/notes\n"))
-commit = lambda lines, **more: lab.commit(lines, **more)
 lab.start()
 lab.devices("h/fan", "h/damper")
 until("the equipment", lambda: lab.device("h/valve")[0] == lab.device("h/heater")[0] == "ok")
 time.sleep(3)
 bridge.busy = True
-commit('put h/valve ("position", 100); then; put h/fan ("speed", 80); put h/damper ("position", 100); put h/heater ("level", 50)')
-commit('hold h/fan ("speed", 0)', priority="safety")
+lab.commit('put h/valve ("position", 100); then; put h/fan ("speed", 80); put h/damper ("position", 100); put h/heater ("level", 50)')
+lab.commit('hold h/fan ("speed", 0)', priority="safety")
 bridge.busy = False
 until("the valve", lambda: bridge.words[1, "holding", 0] == 100)
 need(not within(8, lambda: lab.acts("h/damper")), "the stage does not wait for the hold at all")
