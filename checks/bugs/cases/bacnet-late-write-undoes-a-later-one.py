@@ -6,7 +6,7 @@ back-off makes them do. With --control they arrive as soon as the line returns, 
 import threading
 
 from rig.bacnet import AO, served, start_server
-from rig.case import CONTROL, need, say, until, verdict, within
+from rig.case import CONTROL, need, say, staged, until, verdict, within
 from rig.lab import Lab
 from rig.wires import Wire
 
