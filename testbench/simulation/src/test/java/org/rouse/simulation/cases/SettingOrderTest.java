@@ -60,13 +60,14 @@ class SettingOrderTest {
                         .toList());
     }
 
-    @Test
-    void aSlowReaderOfTheOldValueDoesNotSeeWhatElseTheChangeWrote() {
+    @ParameterizedTest
+    @ValueSource(ints = {2_300, 2_800, 3_000, 3_200, 3_400})
+    void aSlowReaderOfTheOldValueDoesNotSeeWhatElseTheChangeWrote(int changeMs) {
         String read = "rd a/wanted (?x); put a/fan ('v', ?x); rd a/notes (?y); put b/notes ('v', ?y - ?x)";
         Played played = stage().request(500, "first", NORMAL, "put a/notes (0)")
                 .fault("at: 1s, do: jam, target: device a/fan, for: 2s")
                 .request(2_000, "read", NORMAL, lines(read))
-                .request(2_300, "set", NORMAL, lines("set a/wanted ('value', 7); set a/notes (7)"), "a trial")
+                .request(changeMs, "set", NORMAL, lines("set a/wanted ('value', 7); set a/notes (7)"), "a trial")
                 .play(20);
 
         assertThat(played.result("set").committed()).isTrue();
