@@ -1,13 +1,11 @@
 # Two matches may count as one when the break between them comes late or never
 
-Open. Three soak seeds failed at cc4abc46. In each, the check may be wrong and not the product. That is not proved, so
-the checks are unchanged.
+**Open in a check only.** `MisjudgedRecordsTest` shows it. Three soak seeds found it, and they had different causes.
 
-| Seed | Check | What the record shows |
-|---|---|---|
-| 10113032 | `no-silent-miss` | The rule had fired. The sensor published the break 0.8 ms before it was wiped, and rejoined with the old reading. The second match has no attempt. |
-| 10110975 | `no-silent-miss` | Two brief matches lie around a power cut of 21 ms. The sample between them lasted 1.5 ms and was never published. The check finds no attempt for the second. |
-| 10113549 | `no-match-forgotten` | A locked sensor held back a match, a break and a match, taken by 2,691 ms, until 5,165 ms. The rule was not tried from 6 s to 98 s. `RuleWatch` dates a break by its publication, so it would not credit an earlier `superseded` attempt to the second match. |
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 10110975 | `no-silent-miss` | A sensor's power cut lay between two matches, and all coordinators went down before either was served. The outage dropped the steps with no verdict on the first. | Mended: see [the silent misses](bug-rooms-silent-miss.md). |
+| 10113549 | `no-match-forgotten` | A locked sensor sent a match, a break and a match. The shard had them at 4,617 ms, and a `safety` command superseded the last at 4,801 ms. The sensor published them only at 5,165 ms, when it was unlocked. `RuleWatch` dates readings by their publication, so it sees a new match that nobody tried. | The rule is right and the check is wrong. The check is unchanged. |
+| 10113032 | `no-silent-miss` | The sensor published the break 0.8 ms before it was wiped, and rejoined with the old reading. | It passes in 0.4.0. Why is not known. |
 
-`OpenSeedsTest` replays the three seeds.
-Seed 10113032 still failed at 47ec65c3 but passes in that test. Why is not known.
+To mend the check, `World` must play a reading when its shard was shown it, if that is before its publication.

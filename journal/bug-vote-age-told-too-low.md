@@ -1,13 +1,17 @@
-# A stale vote was reported as younger than it was
+# A stale vote is reported as younger than it was
 
-Open. Soak seed 10114484 failed `fresh-votes` at cc4abc46.
+**Open.** `MisdatedVoteTest` shows it, beside a control with right dates.
 
-A rule of b2 read a sensor of b1. A sample contradicted the reading at 6,295 ms. The attempt began at 7,184 ms and
-committed at 8,856 ms, the instant at which all four coordinators were killed. The vote was reported as stale, but as
-2,386 ms old, although the reading had been false for 2,561 ms.
+**Found by** soak seed 10114484, which fails `fresh-votes` in 0.4.0. A reading had been false for 2,562 ms at the commit, and
+the vote was reported as 2,387 ms old.
 
-The cause is not known. The first guess was that the age omits a message's wait between the buildings, but
-`BranchHandle.voteAgeUs` counts from when the request left, which covers that wait. The wall clocks of both b2's leader
-and its successor had jumped, so the next place to look is the wait that a new leader passes to `UnreportedVotes`.
-That wait comes from `SteadyClock.sinceUs`, which after a restart has only the two machines' wall clocks to go by.
-`OpenSeedsTest` replays the seed.
+**Cause.** The proposer's date had jumped 2 s ahead: the record has the attempt begin at 7,184 ms, and a device lock for it at
+5,192 ms. The next leader had been paused, and saw the entry only just before it committed. `SteadyClock.sinceUs` then has
+only the two dates to go by, so the wait came out 2 s short. With a larger jump no stale vote is reported at all. The test gets
+the same from a power cut of all coordinators, during which their dates are put right.
+
+The first guess, that the age omits a message's wait between two buildings, was wrong.
+
+**Why it is not mended.** To a replica that has restarted, an entry that waited 6 s under a date that was 2 s ahead looks like
+one that waited 4 s. The honest report is "age unknown" for every commit whose wait no running clock saw. That needs a new
+field in the log, the API and the checks, and was not tried. The commit itself is the same either way.

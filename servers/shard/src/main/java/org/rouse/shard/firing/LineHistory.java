@@ -46,6 +46,9 @@ final class LineHistory {
     private final boolean mayComeLate;
     private long lastChangedUs = EVER_US;
     private long loggedWatermarkUs = EVER_US;
+    /** What its bag held at the end of a blind time, until the line's point has a newer reading. */
+    private @Nullable List<Entry> unrenewed;
+
     private int unlogged;
     private long allGaps = -1;
     private int gaps;
@@ -317,7 +320,27 @@ final class LineHistory {
         boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, isBlind ? Watch.BLIND : Watch.UNFOLLOWED));
+        unrenewed = isBlind && mayHold(last()) ? readings() : null;
         return true;
+    }
+
+    /** Whether its point has just been read for the first time since a blind time. That is a step, even if the line fits as before. */
+    boolean followFirstReading(long atUs) {
+        List<Entry> old = unrenewed;
+        if (old == null) {
+            return false;
+        }
+        boolean isPrompt = atUs - last().atUs < MatchTimeline.BLUR_US;
+        boolean isRead = isPrompt && !old.containsAll(readings());
+        unrenewed = isPrompt && !isRead ? old : null;
+        return isRead;
+    }
+
+    private List<Entry> readings() {
+        List<Entry> found = new ArrayList<>(1);
+        Pattern ofItsPoint = new Pattern(List.of(line.fields().get(0).condition(), Condition.ANY));
+        context.state().shardBags().find(bag(), ofItsPoint).forEachRemaining(found::add);
+        return found;
     }
 
     /** The step that a new summary stands for, dated by its first reading. Null if there is none, or no such reading could have flipped the line. */

@@ -374,7 +374,7 @@ final class MatchTimeline {
         for (LineHistory track : tracks) {
             Step seen = track.look(sight.bags, sight.match);
             Step last = track.last();
-            if (track.followGap(atUs) || track.isNews(seen)) {
+            if (track.followGap(atUs) || track.followFirstReading(atUs) || track.isNews(seen)) {
                 followsAGuess |= last.isGuess() || (!ownTimesUs.isEmpty() && ownTimesUs.containsKey(last.atUs()));
                 news.put(track, seen);
                 atUs = Math.max(atUs, track.last().atUs() + 1);

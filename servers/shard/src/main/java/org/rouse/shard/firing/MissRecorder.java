@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
+import org.rouse.tuples.Entry;
 
 /**
  * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
@@ -132,7 +134,7 @@ final class MissRecorder {
         long fromUs = track.last().atUs();
         if (track.steps().size() < 2
                 || !track.mayHold(track.last())
-                || track.mayHold(track.at(fromUs - 1))
+                || (track.mayHold(track.at(fromUs - 1)) && !changesASharedValue(track))
                 || isJudged(track, fromUs)) {
             return true;
         }
@@ -151,6 +153,18 @@ final class MissRecorder {
         judgedStartsUs.put(track, fromUs);
         cameTooLate(track);
         return true;
+    }
+
+    /** Whether the line's last step changes a value that another line is compared with. That can begin a match, though the line held before. */
+    private boolean changesASharedValue(LineHistory track) {
+        List<Entry> before = track.at(track.last().atUs() - 1).tuples();
+        return Lists.any(
+                        track.last().tuples(),
+                        now -> !Lists.any(before, old -> old.tuple().equals(now.tuple())))
+                && Lists.any(
+                        rule.when(),
+                        other -> !track.bag().equals(other.bag())
+                                && !Collections.disjoint(other.variables(), track.line.variables()));
     }
 
     private boolean isJudged(LineHistory track, long startUs) {
@@ -345,7 +359,8 @@ final class MissRecorder {
         }
         boolean isSettledBefore = history.settledWithin(match.beginUs(), takeover.atUs()) != null;
         boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
-        if (isSettledAfter && !isSettledBefore && takeover.before() == LineHistory.Watch.BLIND) {
+        if (!isSettledBefore
+                && (stage != Stage.MAY_WAIT || (isSettledAfter && takeover.before() == LineHistory.Watch.BLIND))) {
             judgeWhatCameBefore(match, takeover);
         }
         if (isSettledAfter || !isSettledBefore) {
@@ -361,7 +376,9 @@ final class MissRecorder {
         if (takeover.lasts() && history.commitIn(match) == null) {
             return true;
         }
-        if (lastedUs < Math.max(dwellUs, takeover.before() == LineHistory.Watch.BLIND ? FIRST_READING_US : 0)) {
+        boolean mayBeUnread = takeover.before() == LineHistory.Watch.BLIND
+                && takeover.joiner().at(takeover.untilUs() - 1).atUs() == takeover.atUs();
+        if (lastedUs < Math.max(dwellUs, mayBeUnread ? FIRST_READING_US : 0)) {
             return !takeover.lasts();
         }
         String doubt = "the match before it may have ended while ";
@@ -388,9 +405,12 @@ final class MissRecorder {
         failures.mayHaveMissed(rule, doubt + cause, silent, needsRecord);
     }
 
-    /** A commit after a blind time may not be for the match that was due before it. */
+    /** What serves the match after a takeover may not be for the one that was due before it, and no late step can tell any more. */
     private void judgeWhatCameBefore(Match match, Takeover takeover) {
-        if (takeover.joiner().at(takeover.atUs() - 1).atUs() - timeline.beganUs(match) >= dwellUs) {
+        long untilUs = takeover.before() == LineHistory.Watch.BLIND
+                ? takeover.joiner().at(takeover.atUs() - 1).atUs()
+                : takeover.atUs();
+        if (untilUs - timeline.beganUs(match) >= dwellUs) {
             failures.mayHaveMissed(
                     rule,
                     "its match may have ended and begun again while " + FailureLog.wentUnheard(takeover.unheard()),

@@ -5,31 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 
 /** The soak's seeds that have failed a check, and are not yet cut down to scenarios. */
 class OpenSeedsTest {
-    @Test
-    @KnownBug(name = "vote-age-told-too-low", failsWith = "whose vote was reported as")
-    void aStaleVoteIsReportedWithItsWholeAgeAfterEveryCoordinatorRestarts() {
-        assertThat(failuresOf(10_114_484)).isEmpty();
-    }
-
     @Test
     void aMatchAfterASensorsWipeHasAnAttempt() {
         assertThat(failuresOf(10_113_032)).isEmpty();
     }
 
     @Test
-    @KnownBug(name = "unpublished-break-joins-two-matches", failsWith = "ended with no attempt on record")
     void aMatchAfterABriefPowerCutHasAnAttempt() {
         assertThat(failuresOf(10_110_975)).isEmpty();
-    }
-
-    @Test
-    @KnownBug(name = "unpublished-break-joins-two-matches", failsWith = "and was not tried")
-    void aMatchThatALockedSensorHeldBackIsTried() {
-        assertThat(failuresOf(10_113_549)).isEmpty();
     }
 
     private static List<String> failuresOf(long seed) {

@@ -1,0 +1,64 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.rules.Priority;
+import org.rouse.verification.Verifier;
+
+/** Runs in which a rule does what the manual says, and a check objects all the same. Each test first asserts what the rule did. */
+class MisjudgedRecordsTest {
+    private final Stage stage;
+
+    MisjudgedRecordsTest(@TempDir Path folder) {
+        stage = new Stage(folder).device("a/x", "sensor", "0");
+    }
+
+    @Test
+    @KnownBug(name = "unpublished-break-joins-two-matches", failsWith = "and was not tried")
+    void aMatchThatWasSupersededWhileItsSensorWasLockedIsNotForgotten() {
+        Played played = stage.actuators("a/fan", "a/gate")
+                .rules("rule vent; when; rd a/x (\"v\", > 4); do; put a/fan (\"v\", 1); end")
+                .fault("at: 900ms, do: jam, target: device a/gate, for: 4s")
+                .request(1_000, "lock", 4_000, "rd a/x (\"v\", >= 0); put a/gate (\"v\", 1)")
+                .fault("at: 1300ms, do: pause, target: coordinators, for: 700ms")
+                .sample(1_400, "a/x", 7, "")
+                .sample(1_500, "a/x", 2, "")
+                .sample(1_600, "a/x", 7, "")
+                .fault("at: 1800ms, do: jam, target: device a/x, for: 6s")
+                .request(2_500, "stop", Priority.SAFETY, "put a/fan (\"v\", 0)")
+                .playUnjudged(120);
+
+        assertThat(played.attempts("vent")).map(Played::story).endsWith("superseded");
+        assertPassesEveryCheck(played);
+    }
+
+    @Test
+    @KnownBug(name = "rooms-wrong-record", failsWith = "names a/x as unheard")
+    void aSensorThatHasYetToAnswerAfterABreakMayBeNamedThoughAnotherFilledTheBreak() {
+        Played played = stage.device("a/y", "sensor", "0")
+                .device("a/z", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule vent; when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0); or a/z (\"v\", > 0)")
+                .rules("do; put a/fan (\"v\", 1); end")
+                .fault("at: 10s, do: jam, target: device a/y, for: 44s")
+                .sample(27_000, "a/y", 2, "")
+                .sample(47_200, "a/z", 2, "")
+                .sample(50_000, "a/z", 0, "")
+                .sample(50_300, "a/z", 2, "")
+                .playUnjudged(70);
+
+        assertThat(played.attempts("vent"))
+                .map(Played::story)
+                .containsExactly("committed", "may be a repeat [a/x, a/y]");
+        assertPassesEveryCheck(played);
+    }
+
+    private static void assertPassesEveryCheck(Played played) {
+        assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                .isEmpty();
+    }
+}
