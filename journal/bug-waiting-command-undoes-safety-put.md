@@ -12,6 +12,9 @@ Two first versions were wrong. One let a `safety` hold supersede everything olde
 hold. Nothing lesser can undo a hold, so a hold supersedes only what it did before. The other dated a reading from within an outage before a command that had preceded the outage
 (soak seed 95). Commands are now aged by the outage's length, by the date.
 
+Seeds then found two more. Of several events that were reported late, only the first was dated by its own time. And a superseded match that an unheard alternative had kept up
+passed for a new one (seed 5286). It now keeps its start while that is in doubt, though only under the leader that superseded it.
+
 **Cost.** A lesser rule and a `safety` rule that answer one reading with different values no longer both commit if the `safety` one is first. A waiting request aborts with `failover`
 where it used to start again. A firing that commands another building's devices logs two more facts. A request that a client sends again, of which no leader logged anything, counts as new.
 

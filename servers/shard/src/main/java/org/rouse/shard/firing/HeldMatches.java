@@ -147,6 +147,11 @@ final class HeldMatches {
         }
     }
 
+    void mayHaveBegunAt(long sinceUs) {
+        logIfUnlogged();
+        log(logged().toBuilder().setSinceSteadyUs(sinceUs));
+    }
+
     void hasNoMatch(Supplier<Bags> bags) {
         if (wait != null && !(wait.events.isEmpty() && lacksOnlyTokens(bags.get()))) {
             wait = null;

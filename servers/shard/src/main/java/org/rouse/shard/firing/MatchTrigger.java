@@ -58,6 +58,9 @@ final class MatchTrigger extends Trigger {
 
     private List<String> unheard = List.of();
 
+    /** When the last match began, if it was superseded before any commit. */
+    private @Nullable Long supersededSinceUs;
+
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, id, rule);
         Set<String> inActions = new HashSet<>();
@@ -271,6 +274,11 @@ final class MatchTrigger extends Trigger {
         } else if (mayFire()) {
             isFirst = due.isFirst;
             unheard = carriers.isEmpty() ? bridges : carriers;
+            if (supersededSinceUs != null && !unheard.isEmpty()) {
+                // It may be that very match, so it counts as just as old, and repeats no commit.
+                held.mayHaveBegunAt(supersededSinceUs);
+                unheard = List.of();
+            }
             start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
@@ -327,6 +335,11 @@ final class MatchTrigger extends Trigger {
 
     @Override
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
+        if (decision != null
+                && (decision.getOutcome() == Outcome.COMMITTED || decision.getReason() == Reason.SUPERSEDED)) {
+            boolean neverActed = decision.getReason() == Reason.SUPERSEDED && isFirst && unheard.isEmpty();
+            supersededSinceUs = neverActed ? Long.valueOf(held.forFirings().getSinceSteadyUs()) : null;
+        }
         firing = null;
         account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {

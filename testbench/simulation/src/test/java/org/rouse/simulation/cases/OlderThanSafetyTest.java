@@ -170,6 +170,24 @@ class OlderThanSafetyTest {
         assertThat(stage.play(110).moves(gas)).doesNotContain(1L).endsWith(2L);
     }
 
+    @Test
+    void aMatchThatAnUnheardAlternativeMayHaveKeptUpStaysSuperseded() {
+        Played played = kitchen("a/gas")
+                .device("a/oven", "sensor", "0")
+                .rules(
+                        lines(
+                                "rule cook; when; rd a/hob ('v', 1); or a/oven ('v', 1); do; put a/fan ('v', 80); put a/gas ('v', 1); end"))
+                .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
+                .sample(5_000, "a/hob", 1, "")
+                .fault("at: 30s, do: jam, target: device a/oven, for: 60s")
+                .sample(35_000, "a/oven", 1, "")
+                .sample(40_000, "a/hob", 0, "")
+                .sample(50_000, "a/hob", 1, "")
+                .play(120);
+
+        assertThat(played.moves("a/gas")).containsOnly(0L);
+    }
+
     private Stage kitchen(String gas) {
         return new Stage(folder)
                 .device("a/hob", "sensor", "0")
