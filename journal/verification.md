@@ -163,12 +163,14 @@ A part may state its clock's offset and uncertainty. To check a run on several m
 | `enough-committed` | Half of the expected firings that no fault hindered are served. A twentieth is enough if attempts failed explicitly under the textbook protocol or above 8 firings a second a cell. `budget` is no excuse, but a rule is left out if the meters show that one of its devices spent a day and a half's allowance. |
 | `battery-bound` | Between any two of its energy readings, a device keeps to the battery table: a quarter of a day's allowance an hour if nothing committed there, two more for rules on readings, and in all three an hour and seven a day. Beyond the quarter, each commit accounts only for being awake until it was acknowledged. Its own samples are left out. With an allowance below the default only transactions count, with a margin for the parts under way. |
 | `then-order` | What stands after `then` was voted on, and is carried out once, soon after the earlier stages are applied and never before; or a later commit superseded it when it might, and that is recorded. A put for another site arrives once and in order, within 30 s of the lines allowing it. |
-| `whole-in-the-plant` | Once a device has applied its part, no other commit's hold keeps a commanded output at another value, unless the commit changes nothing else or the line says `under holds`. A `safety` `put` leaves no lower hold, and nothing else ends one unasked. Nothing that a hold kept waiting undoes a newer `safety` command. |
+| `whole-stages` | No part of a stage, in any bag or building, goes ahead while a hold or an interlock stops one of its commands. Nothing below `safety` supersedes a `safety` stage. A stage follows a superseded command only once the same value is applied, or its alarm is acknowledged. |
+| `whole-in-the-plant` | Once a device has applied its part, and as each timed hold then ends, no earlier commit's hold keeps a commanded output at another value, unless the commit changes nothing else or the line says `under holds`. A `safety` `put` leaves no lower hold, and nothing else ends one unasked. |
+| `safety-stands` | Nothing below `safety` that was requested, or whose match truly began, before a `safety` `put` gives its output another value. What a hold had kept waiting does not go ahead after a `safety` `hold` either. No rule is superseded without a `safety` command. |
 | `priority-array` | An output stands at its highest hold, or else at its base value. Only a `release` or its time ends a hold, though a boot or a wipe ends one of a minute or less. A snapshot has the other holds. |
 | `true-aggregates` | Each value of an aggregate can be made of its devices' logged readings, and none stands for 30 s once it cannot. |
-| `true-settings` | A setpoint or schedule takes only sound changes, and shows what those and the time come to. |
-| `loop-steps` | Each step of a loop follows from logged readings and a model of its PI blocks, and commands just the outputs that differ. A rule that only watches commits nothing. |
-| `interlocks` | The true outputs never meet all the lines of an interlock, unless an exempt rule put one of them there. |
+| `true-settings` | A setpoint or schedule takes only sound changes, and shows what those and the time come to. Each commit reads the value that the changes before it give. |
+| `loop-steps` | Each step of a loop follows from logged readings and a model of its PI blocks, and commands just the outputs that differ. Each command that it leaves out still stands at its decision, and no hold, interlock or known trouble would have stopped it. A rule that only watches commits nothing. |
+| `interlocks` | The true outputs never meet all the lines of an interlock, unless an exempt rule put one of them there. In such a breach, no value that follows another commit, at once or as timed holds end, is further from safety than the one that it displaces. |
 | `held-together` | Timed holds on several outputs of one stage end as if they had begun together, within a second. One that came after its end moved nothing, and has an alarm. So has a command with no time that came after its stage's hold. |
 | `deadband` | A sensor publishes no change within its deadband, and ends the run within it of the room. |
 | `true-health` | What commits read in `health`, and what it holds at the end, fits the faults that struck. A device cut off for 13 minutes and a wake period is not `ok`. `silent` is never held against a device, and `no-match-forgotten` skips rules that read `health`. |

@@ -67,6 +67,12 @@ public final class SoakCommand implements Callable<Integer> {
             description = "Play small health systems that lose lines, machine rooms and a site's power.")
     private boolean sites;
 
+    @Option(
+            names = "--plant",
+            description =
+                    "Play loops, stages, holds, interlocks, settings and safety commands on a few shared outputs.")
+    private boolean plant;
+
     @Mixin
     private Output output;
 
@@ -96,6 +102,9 @@ public final class SoakCommand implements Callable<Integer> {
         if (sites && (rooms || wired || rough || skipRough)) {
             throw Exit.badInput("--sites plays seeds of its own; leave out the other kinds");
         }
+        if (plant && (sites || rooms || wired || rough || skipRough)) {
+            throw Exit.badInput("--plant plays seeds of its own; leave out the other kinds");
+        }
         if (out != null) {
             return playOne(out);
         }
@@ -124,7 +133,7 @@ public final class SoakCommand implements Callable<Integer> {
                                                         : wired
                                                                 ? (mqtt ? " --mqtt" : " --wired")
                                                                 : rooms ? " --rooms" : sites ? " --sites" : "")
-                                        + " --out DIR"));
+                                        + (plant ? " --plant" : "") + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
 
@@ -138,6 +147,9 @@ public final class SoakCommand implements Callable<Integer> {
     }
 
     private Soak.Verdict play(long seed, @Nullable Path folder) {
+        if (plant) {
+            return Soak.runPlant(seed, folder);
+        }
         if (sites) {
             return Soak.runSites(seed, folder);
         }

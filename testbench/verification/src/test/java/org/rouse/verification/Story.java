@@ -182,7 +182,11 @@ final class Story {
     }
 
     Story request(double ms, String key, String ops) {
-        requests.add(new Request(us(ms), key, Duration.ofSeconds(5), Priority.NORMAL, ops));
+        return request(ms, key, Priority.NORMAL, ops);
+    }
+
+    Story request(double ms, String key, Priority priority, String ops) {
+        requests.add(new Request(us(ms), key, Duration.ofSeconds(5), priority, ops));
         return this;
     }
 

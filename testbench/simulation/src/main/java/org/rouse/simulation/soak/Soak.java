@@ -14,6 +14,7 @@ import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.Simulation;
+import org.rouse.simulation.plant.PlantTrial;
 import org.rouse.simulation.rooms.RoomTrial;
 import org.rouse.simulation.sites.SiteTrial;
 import org.rouse.verification.Verifier;
@@ -80,6 +81,15 @@ public final class Soak {
                 failures.set(0, failures.get(0).lines().findFirst().orElse("") + "\n    " + trial.tell(record));
             }
             return verdict(seed, failures, record);
+        });
+    }
+
+    /** The same for the seed's {@link PlantTrial}. */
+    public static Verdict runPlant(long seed, @Nullable Path out) {
+        return caught(seed, () -> {
+            PlantTrial trial = new PlantTrial(seed);
+            List<String> failures = new ArrayList<>();
+            return verdict(seed, failures, play(trial.scenario(), trial::play, out, failures));
         });
     }
 

@@ -1,6 +1,8 @@
 package org.rouse.verification.checks;
 
+import java.util.regex.Pattern;
 import org.rouse.record.RecordLine;
+import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
@@ -37,10 +39,13 @@ final class DroppedParts {
                 .orElse(Spans.FOREVER_US);
     }
 
-    /** When an alarm of the device was first acknowledged from this time on. */
-    long acknowledgedUs(String device, long fromUs) {
+    /** When an alarm about the commit's part on the device was first acknowledged from this time on. */
+    long acknowledgedUs(Commit commit, String device, long fromUs) {
+        Pattern name =
+                Pattern.compile("part of " + Pattern.quote(commit.attempt().txn()) + "[ ,]");
         return history.record().extras(RecordLine.Acknowledged.class).stream()
                 .filter(line -> line.kind().equals(KIND) && line.subject().equals(device) && line.atUs() >= fromUs)
+                .filter(line -> name.matcher(line.text()).find())
                 .mapToLong(RecordLine.Acknowledged::atUs)
                 .min()
                 .orElse(Spans.FOREVER_US);

@@ -15,6 +15,8 @@ import org.rouse.rules.Priority;
 /** The holds that the commits so far leave on one output. */
 final class HoldStack {
     private static final long LONGEST_BRIEF_US = 60_000_000;
+    private static final Comparator<Hold> RANK =
+            Comparator.<Hold, Priority>comparing(hold -> priority(hold.op)).thenComparingLong(hold -> -hold.op.id());
 
     private final List<Hold> holds = new ArrayList<>();
 
@@ -79,9 +81,11 @@ final class HoldStack {
     /** The newest of the most urgent priority. */
     @Nullable
     Hold top() {
-        return holds.stream()
-                .min(Comparator.<Hold, Priority>comparing(hold -> priority(hold.op))
-                        .thenComparingLong(hold -> -hold.op.id()))
-                .orElse(null);
+        return holds.stream().min(RANK).orElse(null);
+    }
+
+    /** A copy, with the {@link #top} first. */
+    List<Hold> ranked() {
+        return holds.isEmpty() ? List.of() : holds.stream().sorted(RANK).toList();
     }
 }

@@ -23,7 +23,8 @@ import org.rouse.verification.history.Times;
 
 /**
  * The true outputs never meet all the terms of an interlock, going by the devices' own moves. The one excuse is an output that has stood
- * within its term ever since an exempt rule's commit moved it or changed its holds.
+ * within its term ever since an exempt rule's commit moved it or changed its holds. {@link TowardSafety} judges what others do in
+ * such a breach.
  */
 final class InterlocksKept {
     private final History history;
@@ -63,6 +64,7 @@ final class InterlocksKept {
     static void check(History history, Findings findings) {
         history.scenario().site().interlocks().forEach(interlock -> new InterlocksKept(history, findings, interlock)
                 .play());
+        TowardSafety.check(history, findings);
     }
 
     private void play() {

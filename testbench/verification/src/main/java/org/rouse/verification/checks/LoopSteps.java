@@ -34,7 +34,7 @@ import org.rouse.verification.history.Times;
 
 /**
  * A loop's step has read logged values, counts no more time than has passed, moves each integral as a plain model of the controller does,
- * and commands just the outputs that differ. A rule that only watches commits nothing.
+ * and commands just the outputs that differ. {@link UnchangedOutputs} judges the others. A rule that only watches commits nothing.
  */
 final class LoopSteps {
     static final String WATCHING = "watching";
@@ -43,12 +43,17 @@ final class LoopSteps {
 
     private final History history;
     private final LoggedReadings logged;
+    private final UnchangedOutputs unchanged;
+    private final SettingReads settings;
     private final Rule loop;
     private final Map<List<Object>, List<Life>> commands = new HashMap<>();
 
-    private LoopSteps(History history, LoggedReadings logged, Rule loop) {
+    private LoopSteps(
+            History history, LoggedReadings logged, UnchangedOutputs unchanged, SettingReads settings, Rule loop) {
         this.history = history;
         this.logged = logged;
+        this.unchanged = unchanged;
+        this.settings = settings;
         this.loop = loop;
     }
 
@@ -66,6 +71,8 @@ final class LoopSteps {
             return;
         }
         LoggedReadings logged = new LoggedReadings(history);
+        UnchangedOutputs unchanged = new UnchangedOutputs(history);
+        SettingReads settings = new SettingReads(history);
         for (Rule rule : rules) {
             if (rule.watchOnly()) {
                 history.firings(rule)
@@ -73,7 +80,7 @@ final class LoopSteps {
                                 commit -> findings.add(rule.name() + " only watches, and committed", commit.attempt()));
                 continue;
             }
-            LoopSteps steps = new LoopSteps(history, logged, rule.runnable());
+            LoopSteps steps = new LoopSteps(history, logged, unchanged, settings, rule.runnable());
             List<BagState> states = BagState.allOf(history, new StoreBag(StoreBag.ofLoop(rule), List.of()));
             for (int index = 1; index < states.size(); index++) {
                 String flaw = steps.flaw(states.get(index - 1), states.get(index));
@@ -149,6 +156,13 @@ final class LoopSteps {
         if (line instanceof Line.If test) {
             return test.holds(values);
         }
+        if (line instanceof Line.Seek read
+                && line.is(Line.Verb.RD)
+                && read.fields().size() == 1
+                && settings.has(read.bag())) {
+            return settings.open(read.bag(), commit).stream()
+                    .anyMatch(value -> Alternatives.finds(read, read.bag(), Tuple.of(value), values));
+        }
         DeviceHistory device = history.device(line.bag());
         if (device == null
                 || !(line instanceof Line.Seek seek)
@@ -187,6 +201,11 @@ final class LoopSteps {
             if (!made.remove(put)) {
                 if (!standing.contains(put.getValue())) {
                     return "did not put " + put.getValue() + " on " + put.getKey();
+                }
+                String obstacle =
+                        wanted.size() > 1 ? unchanged.obstacle(loop, commit, put.getKey(), put.getValue()) : null;
+                if (obstacle != null) {
+                    return "committed without " + put.getValue() + " on " + put.getKey() + ", though " + obstacle;
                 }
             } else if (standing.equals(Set.of(put.getValue()))
                     && !requireNonNull(history.device(put.getKey())).wasClaimed(put.getValue())) {

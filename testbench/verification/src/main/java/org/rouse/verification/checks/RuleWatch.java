@@ -50,6 +50,7 @@ final class RuleWatch {
     /** A line of {@code when}. It is {@code plain} if its pattern alone says which tuples meet it. */
     private record Need(Line.Seek line, Pattern pattern, boolean plain) {}
 
+    private final History history;
     private final Rule rule;
     private final List<List<Line>> groups;
     private final boolean hearsPromptly;
@@ -71,11 +72,15 @@ final class RuleWatch {
     /** Since its last commit. */
     private boolean wasSuperseded;
 
+    /** When the safety command was decided that last superseded it. */
+    private long overtakenUs = -Spans.FOREVER_US;
+
     private long unmetSinceUs = Spans.FOREVER_US;
     private long clearSinceUs;
     private long lastFailureUs = -Spans.FOREVER_US;
 
     RuleWatch(History history, Rule rule, World world) {
+        this.history = history;
         this.rule = rule.runnable();
         this.world = world;
         this.superseded = new SupersededTuples(history, this.rule, world);
@@ -144,6 +149,7 @@ final class RuleWatch {
     void failed(Attempt attempt) {
         if (ThenOrder.SUPERSEDED.equals(attempt.reason())) {
             wasSuperseded = true;
+            overtakenUs = SafetyStands.lastCommandUs(history, attempt);
             superseded.supersedeAllQueued();
             // The record does not say which values a superseded match had.
             unsure = !Binding.consumes(rule);
@@ -151,6 +157,16 @@ final class RuleWatch {
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
+        }
+    }
+
+    /** A locked sensor reports its readings before it publishes them. So a match from before the safety command may be superseded already. */
+    void published(long takenUs) {
+        if (wasSuperseded
+                && takenUs < overtakenUs
+                && Matcher.solve(rule.when(), Map.of(), world) instanceof Matcher.Solution) {
+            unsure = !Binding.consumes(rule);
+            superseded.doubtItsEnd();
         }
     }
 

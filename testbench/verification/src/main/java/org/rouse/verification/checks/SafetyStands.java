@@ -3,160 +3,159 @@ package org.rouse.verification.checks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.rouse.record.Attempt;
-import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
-import org.rouse.site.Point;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /**
- * No lesser commit that a hold kept waiting undoes a {@code safety} command which is newer than its beginning, and no rule is superseded
- * without such a command. A commit was surely kept waiting if a hold masked one of its commands for a second from its beginning.
+ * Nothing below {@code safety} that was requested, or whose match began, before a {@code safety} command undoes it, whatever it waited for.
+ * No rule is superseded without such a command.
+ *
+ * <p>A {@code safety} put stands until the base value changes, and any other value undoes it. Nothing lesser can move an output under a
+ * {@code safety} hold, but what an earlier hold had kept waiting must not go ahead after that either.
  */
 final class SafetyStands {
     private final History history;
     private final Findings findings;
     private final Sources sources;
-    private final Map<List<String>, NavigableMap<Long, Optional<RecordedOp>>> tops;
+    private final PlayedPlant plant;
+    private final TrueStarts starts;
 
-    /** @param tops for each device and point, its highest hold from each time on */
-    SafetyStands(
-            History history,
-            Findings findings,
-            Sources sources,
-            Map<List<String>, NavigableMap<Long, Optional<RecordedOp>>> tops) {
+    private SafetyStands(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
-        this.sources = sources;
-        this.tops = tops;
+        sources = new Sources(history);
+        plant = new PlayedPlant(history);
+        starts = new TrueStarts(history, sources);
     }
 
-    void check() {
-        if (!tops.isEmpty()) {
-            history.devices().forEach(this::play);
-        }
-        for (Attempt attempt : history.record().transactions()) {
-            if (attempt.rule() != null
-                    && ThenOrder.SUPERSEDED.equals(attempt.reason())
-                    && history.commits().stream()
-                            .noneMatch(commit -> commit.begunUs() <= attempt.decidedUs() + history.slackUs()
-                                    && commit.attempt().ops().stream()
-                                            .anyMatch(op -> op.bag().equals(attempt.bag()) && isCommand(op))
-                                    && priorities(commit).contains(Priority.SAFETY))) {
-                findings.add(attempt.rule() + " was superseded by no safety command", attempt);
-            }
+    static void check(History history, Findings findings) {
+        SafetyStands check = new SafetyStands(history, findings);
+        history.devices().forEach(check::play);
+        history.record().transactions().stream()
+                .filter(attempt -> attempt.rule() != null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
+                .forEach(check::judgeSuperseded);
+    }
+
+    /** The decision of the last safety command before this attempt's, on the device that it blames. */
+    static long lastCommandUs(History history, Attempt superseded) {
+        DeviceHistory device = history.device(superseded.bag());
+        Sources sources = new Sources(history);
+        return (device == null ? List.<CommittedPart>of() : device.parts())
+                .stream()
+                        .filter(part -> part.commands() && sources.priority(part.commit()) == Priority.SAFETY)
+                        .mapToLong(part -> part.commit().decidedUs())
+                        .filter(us -> us <= superseded.decidedUs() + history.slackUs())
+                        .reduce(-Spans.FOREVER_US, Math::max);
+    }
+
+    private void judgeSuperseded(Attempt attempt) {
+        if (history.commits().stream()
+                .noneMatch(commit -> commit.begunUs() <= attempt.decidedUs() + history.slackUs()
+                        && commit.attempt().ops().stream()
+                                .anyMatch(op -> op.bag().equals(attempt.bag()) && plant.isCommand(op))
+                        && sources.of(commit).stream().anyMatch(source -> source.priority() == Priority.SAFETY))) {
+            findings.add(attempt.rule() + " was superseded by no safety command", attempt);
         }
     }
 
     private void play(DeviceHistory device) {
-        Map<String, BagHistory.Use> standing = new HashMap<>();
+        Map<String, BagHistory.Use> puts = new HashMap<>();
+        Map<String, BagHistory.Use> holds = new HashMap<>();
         for (CommittedPart part : device.parts()) {
-            for (RecordedOp op : part.ops().stream().filter(this::isCommand).toList()) {
-                Commit commit = part.commit();
+            Commit commit = part.commit();
+            for (RecordedOp op : part.ops()) {
+                if (!plant.isCommand(op) || !PlayedPlant.isLastWord(part.ops(), op)) {
+                    continue;
+                }
                 String point = DeviceHistory.point(op.tuple());
-                BagHistory.Use safety = standing.get(point);
-                Set<Priority> priorities = priorities(commit);
-                if (priorities.equals(Set.of(Priority.SAFETY))) {
-                    standing.put(point, new BagHistory.Use(commit, op));
-                } else if (safety != null && !Objects.equals(safety.op().tuple(), op.tuple())) {
-                    standing.remove(point);
-                    if (!priorities.contains(Priority.SAFETY)
-                            && wasKeptWaitingBefore(commit, safety.commit().decidedUs())) {
-                        findings.add(
-                                device.name()
-                                        + " had its safety command undone by a transaction that had been waiting for a hold",
-                                safety.commit().attempt(),
-                                commit.attempt());
-                    }
+                if (sources.priority(commit) == Priority.SAFETY) {
+                    holds.remove(point);
+                    (op.verb() == RecordedOp.Verb.PUT ? puts : holds).put(point, new BagHistory.Use(commit, op));
+                    continue;
+                }
+                BagHistory.Use put = puts.get(point);
+                if (put != null && !Objects.equals(put.op().tuple(), op.tuple())) {
+                    judge(put, commit, starts.latestUs(commit.origin()), "that had begun before it");
+                    puts.compute(point, (any, old) -> op.verb() == RecordedOp.Verb.PUT ? null : old);
+                }
+                BagHistory.Use hold = holds.get(point);
+                if (hold != null && !Objects.equals(hold.op().tuple(), op.tuple())) {
+                    judge(hold, commit, heldUpUs(commit), "that had been waiting for a hold");
+                    holds.remove(point);
                 }
             }
         }
     }
 
-    private boolean wasKeptWaitingBefore(Commit commit, long atUs) {
+    private void judge(BagHistory.Use safety, Commit lesser, long sinceUs, String which) {
+        if (sources.isBelowSafety(lesser) && sinceUs + history.slackUs() < votedUs(safety.commit())) {
+            findings.add(
+                    safety.op().bag() + " had its safety command undone by a transaction " + which + ", by "
+                            + Times.text(sinceUs),
+                    safety.commit().origin().attempt(),
+                    safety.commit().attempt(),
+                    lesser.origin().attempt(),
+                    lesser.attempt());
+        }
+    }
+
+    /** A commit takes its place in the order between its last device's vote and its decision. */
+    private static long votedUs(Commit commit) {
+        return commit.parts().stream()
+                .map(CommittedPart::lock)
+                .filter(Objects::nonNull)
+                .mapToLong(lock -> lock.taken().atUs())
+                .max()
+                .orElse(commit.begunUs());
+    }
+
+    /** A time by which a hold had surely kept the commit waiting, as it had masked one of its commands for a second of an attempt. */
+    private long heldUpUs(Commit commit) {
         List<Sources.Source> candidates = sources.of(commit);
         if (candidates.size() != 1) {
-            return false;
+            return Spans.FOREVER_US;
         }
         Sources.Source source = candidates.get(0);
-        long fromUs = begunUs(commit, source);
+        long fromUs = firstTriedUs(commit);
         long toUs = fromUs + Times.SECOND_US;
-        return toUs < atUs
-                && source.lines().stream()
+        List<RecordedOp> commands =
+                commit.attempt().ops().stream().filter(plant::isCommand).toList();
+        boolean waited = source.lines().stream()
                         .skip(source.whenLines())
                         .allMatch(line ->
                                 line instanceof Line.Put put && !put.underHolds() && put.write() != Line.Write.RELEASE)
-                && commit.attempt().ops().stream()
-                                .filter(this::isCommand)
-                                .map(RecordedOp::bag)
-                                .distinct()
-                                .count()
-                        > 1
+                && commands.stream().map(RecordedOp::bag).distinct().count() > 1
                 && !history.outages().disturbing(FaultLine.Target.COORDINATOR).touches(0, toUs)
                 && !history.outages()
                         .preventing(history.devicesOf(source.lines()))
                         .touches(fromUs, toUs)
-                && commit.attempt().ops().stream().anyMatch(op -> isCommand(op) && isMasked(op, fromUs, toUs));
+                && commands.stream().anyMatch(op -> plant.outputOf(op).between(fromUs, toUs).stream()
+                        .allMatch(state -> !state.holds().isEmpty()
+                                && PlayedPlant.stops(state.holds().get(0).op(), op, source.priority())));
+        return waited ? toUs : Spans.FOREVER_US;
     }
 
-    /** A rule's earlier attempts count if they began with the very readings and events that the commit has. */
-    private long begunUs(Commit commit, Sources.Source source) {
+    /** A rule's earlier attempts count if they were for the same match. */
+    private long firstTriedUs(Commit commit) {
         Rule rule = history.rule(commit.attempt().rule());
-        if (rule == null) {
-            return commit.begunUs();
-        }
-        long matchUs = Long.MIN_VALUE;
-        Map<Integer, RecordedOp> ops = Binding.of(source.lines(), commit).ops();
-        for (int line = 0; line < source.whenLines(); line++) {
-            RecordedOp op = ops.get(line);
-            DeviceHistory device = op == null ? null : history.device(op.bag());
-            DeviceLine published = op == null || device == null ? null : device.published(op.id());
-            matchUs = Math.max(matchUs, published == null ? Long.MAX_VALUE : published.atUs());
-        }
-        long sinceUs = matchUs;
-        return history.failures(rule).stream()
-                .filter(attempt -> "nok".equals(attempt.reason()))
-                .mapToLong(Attempt::begunUs)
-                .filter(us -> us >= sinceUs)
-                .reduce(commit.begunUs(), Math::min);
-    }
-
-    private boolean isMasked(RecordedOp command, long fromUs, long toUs) {
-        NavigableMap<Long, Optional<RecordedOp>> changes =
-                tops.get(List.of(command.bag(), DeviceHistory.point(command.tuple())));
-        Map.Entry<Long, Optional<RecordedOp>> top = changes == null ? null : changes.floorEntry(toUs);
-        return top != null
-                && top.getKey() <= fromUs
-                && top.getValue()
-                        .filter(hold -> !Objects.equals(hold.tuple(), command.tuple())
-                                && (command.claim() == null
-                                        || HoldStack.priority(hold).compareTo(HoldStack.priority(command)) < 0))
-                        .isPresent();
-    }
-
-    private boolean isCommand(RecordedOp op) {
-        DeviceHistory device = history.device(op.bag());
-        return op.verb() == RecordedOp.Verb.HOLD
-                || (op.verb() == RecordedOp.Verb.PUT
-                        && device != null
-                        && device.role(op.tuple()) == Point.Role.ACTUATOR);
-    }
-
-    private Set<Priority> priorities(Commit commit) {
-        return sources.of(commit).stream().map(Sources.Source::priority).collect(Collectors.toSet());
+        long matchUs = starts.latestUs(commit);
+        return (rule == null ? List.<Attempt>of() : history.failures(rule))
+                .stream()
+                        .filter(attempt -> "nok".equals(attempt.reason()))
+                        .mapToLong(Attempt::begunUs)
+                        .filter(us -> us >= matchUs)
+                        .reduce(commit.begunUs(), Math::min);
     }
 }

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Glob;
@@ -24,7 +27,18 @@ final class Sources {
     private final Map<String, List<Request>> requestsByKey = new HashMap<>();
 
     /** A rule as one commit followed it, or a request. The first {@code whenLines} of the lines are those of {@code when}. */
-    record Source(List<Line> lines, int whenLines, Priority priority) {}
+    record Source(List<Line> lines, int whenLines, Priority priority) {
+        /** Whether the line that gave the commit this command, in that stage, says {@code under holds}. */
+        boolean isUnderHolds(Commit commit, int stage, RecordedOp command) {
+            return Binding.of(lines, commit).ops().entrySet().stream()
+                    .filter(bound -> lines.get(bound.getKey()) instanceof Line.Put line && line.underHolds())
+                    .map(Map.Entry::getValue)
+                    .anyMatch(op -> op.stage() == stage
+                            && op.verb() == command.verb()
+                            && op.bag().equals(command.bag())
+                            && Objects.equals(op.tuple(), command.tuple()));
+        }
+    }
 
     Sources(History history) {
         this.history = history;
@@ -48,6 +62,26 @@ final class Sources {
                 .map(request -> new Source(lines(request.ops()), 0, request.priority()))
                 .distinct()
                 .toList();
+    }
+
+    /** That of its rule or request, also for a follow-up. Null for the cluster's own commits, and for a key that was sent with several. */
+    @Nullable
+    Priority priority(Commit commit) {
+        Attempt attempt = commit.origin().attempt();
+        Rule rule = history.rule(attempt.rule());
+        if (rule != null) {
+            return rule.priority();
+        }
+        List<Priority> asked = requestsByKey.getOrDefault(attempt.key(), List.of()).stream()
+                .map(Request::priority)
+                .distinct()
+                .toList();
+        return asked.size() == 1 ? asked.get(0) : null;
+    }
+
+    boolean isBelowSafety(Commit commit) {
+        Priority priority = priority(commit);
+        return priority != null && priority != Priority.SAFETY;
     }
 
     /** A loop's step has its values worked out already. {@link LoopSteps} judges those. */

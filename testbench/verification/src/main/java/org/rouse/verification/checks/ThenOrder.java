@@ -45,6 +45,7 @@ final class ThenOrder {
     private final History history;
     private final Findings findings;
     private final DroppedParts dropped;
+    private final PlayedPlant plant;
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
@@ -57,6 +58,7 @@ final class ThenOrder {
         this.history = history;
         this.findings = findings;
         dropped = new DroppedParts(history);
+        plant = new PlayedPlant(history);
     }
 
     static void check(History history, Findings findings) {
@@ -143,7 +145,7 @@ final class ThenOrder {
             return isCountered(commit, op, superseder)
                     ? Math.max(
                             appliedUs(superseder),
-                            dropped.acknowledgedUs(op.bag(), superseder.commit.decidedUs() - history.slackUs()))
+                            dropped.acknowledgedUs(commit, op.bag(), superseder.commit.decidedUs() - history.slackUs()))
                     : appliedUs(superseder);
         }
         if (carried != null && carried.commit.decidedUs() + history.slackUs() < openUs) {
@@ -209,7 +211,7 @@ final class ThenOrder {
                 .orElse(null);
     }
 
-    /** A hold, an interlock or a device that refuses may hold its whole stage up for good, and an alarm says so. */
+    /** A hold, an interlock or a device that refuses holds its whole stage up, but only for as long as it stands. */
     private boolean isLate(Commit commit, RecordedOp op, long openUs, long untilUs) {
         List<DeviceHistory> devices = commit.attempt().ops().stream()
                 .map(each -> history.device(each.bag()))
@@ -221,12 +223,29 @@ final class ThenOrder {
                 .max()
                 .orElse(0);
         long patienceUs = (history.hadFaults() ? PATIENCE_AFTER_FAULTS_US : PATIENCE_US) + 3 * sleepUs;
+        Spans prevented = history.outages().preventing(devices);
         return openUs < untilUs
-                && history.outages().preventing(devices).longestGapUs(openUs, untilUs) > patienceUs
+                && prevented.longestGapUs(openUs, untilUs) > patienceUs
                 && !spent.contains(op.bag())
-                && failuresOf(commit, op)
-                        .noneMatch(failure -> "nok".equals(failure.reason())
-                                && (op.bag().equals(failure.bag()) || history.device(failure.bag()) != null));
+                && prevented.longestGapUs(lastRefusedUs(commit, op, openUs, untilUs), untilUs) > patienceUs;
+    }
+
+    /** The end of the last thing that can have made the stage's recorded refusals. A bag or a slot that is full may stay so. */
+    private long lastRefusedUs(Commit commit, RecordedOp op, long openUs, long untilUs) {
+        List<Attempt> refusals = failuresOf(commit, op)
+                .filter(failure -> "nok".equals(failure.reason()))
+                .toList();
+        long lastUs = openUs;
+        for (RecordedOp line :
+                refusals.isEmpty() ? List.<RecordedOp>of() : commit.attempt().ops()) {
+            if (line.stage() == op.stage() && (plant.isCommand(line) || line.claim() != null)) {
+                lastUs = Math.max(lastUs, plant.lastHinderedUs(line, openUs, untilUs));
+            } else if (line.stage() == op.stage()
+                    && refusals.stream().anyMatch(refusal -> line.bag().equals(refusal.bag()))) {
+                return untilUs;
+            }
+        }
+        return lastUs;
     }
 
     private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {

@@ -14,6 +14,7 @@ public final class Commit {
     private final List<RecordedOp> ops;
     private final List<Commit> followUps = new ArrayList<>(0);
     private final List<CommittedPart> parts = new ArrayList<>(0);
+    private Commit origin = this;
 
     Commit(Attempt attempt, int index, String home) {
         this.attempt = attempt;
@@ -53,6 +54,21 @@ public final class Commit {
 
     public int promisedOps() {
         return attempt.ops().size() - ops.size();
+    }
+
+    /** The commit whose stage a follow-up carries out. Any other commit is its own origin. */
+    public Commit origin() {
+        return origin;
+    }
+
+    /** The stage that a follow-up carries out, or else zero. */
+    public int stage() {
+        return attempt.follows() == null ? 0 : attempt.follows().number();
+    }
+
+    void follow(Commit promiser) {
+        origin = promiser;
+        promiser.followUps.add(this);
     }
 
     public List<Commit> followUps() {

@@ -316,7 +316,7 @@ public final class History {
             Attempt.Stage follows = commit.attempt().follows();
             Commit origin = follows == null ? null : staged.get(follows.txn());
             if (origin != null) {
-                origin.followUps().add(commit);
+                commit.follow(origin);
             }
         }
     }

@@ -1,0 +1,54 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.rules.Priority.COMFORT;
+import static org.rouse.rules.Priority.SAFETY;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.DeviceLine;
+
+/** What seeds of {@code soak --plant} have found, each cut down to its cause. A single quote stands for a double one. */
+class PlantSeedsTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void noneOfSeveralEventsThatAreReportedAfterASafetyPutUndoesIt(String gas) {
+        Played played = new Stage(folder)
+                .eventLasting("a/button", 120)
+                .actuators(gas)
+                .rules(lines("rule cook; when; get a/button ('v', ?x); do; put " + gas + " ('v', ?x); end"))
+                .fault("at: 3s, do: jam, target: device a/button, for: 27s")
+                .sample(5_000, "a/button", 1, "")
+                .sample(10_000, "a/button", 2, "")
+                .sample(12_000, "a/button", 3, "")
+                .request(20_000, "shut", SAFETY, lines("put " + gas + " ('v', 0)"))
+                .sample(70_000, "a/button", 4, "")
+                .play(90);
+
+        assertThat(played.moves(gas)).containsExactly(0L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"then; hold a/fan ('v', 100) for 3s", "hold a/fan ('v', 100) for 3s; then"})
+    void aStagesPutBeneathItsOwnTimedHoldWaitsForAHoldThatCameAfterTheCommit(String boost) {
+        Played played = new Stage(folder)
+                .device("a/switch", "sensor", "0")
+                .actuators("a/valve", "a/fan", "a/damper")
+                .rules(lines("rule start; when; rd a/switch ('v', 1); do; put a/valve ('v', 1); " + boost
+                        + "; put a/fan ('v', 60); put a/damper ('v', 100); end"))
+                .sample(2_000, "a/switch", 1, "")
+                .fault("when: decided start, after: 1s, do: jam, target: device a/valve, for: 35s")
+                .request(30_000, "janitor", COMFORT, lines("hold a/fan ('v', 0) for 30s"))
+                .play(90);
+
+        assertThat(played.lines("a/damper", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(move -> move.atUs() > 60_000_000);
+    }
+}

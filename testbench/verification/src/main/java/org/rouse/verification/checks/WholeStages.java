@@ -1,0 +1,142 @@
+package org.rouse.verification.checks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.DeviceLine;
+import org.rouse.record.RecordedOp;
+import org.rouse.rules.Owners;
+import org.rouse.rules.Priority;
+import org.rouse.verification.history.BagHistory;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
+import org.rouse.verification.history.History;
+
+/**
+ * A stage that a hold or an interlock stops, stops whole: in every bag and building. Nothing below {@code safety} takes the place of a
+ * {@code safety} stage. No stage runs as if a superseded one before it had been applied. {@link ThenOrder} judges the order of the rest.
+ */
+final class WholeStages {
+    private final History history;
+    private final Findings findings;
+    private final Sources sources;
+    private final PlayedPlant plant;
+    private final DroppedParts dropped;
+
+    private WholeStages(History history, Findings findings) {
+        this.history = history;
+        this.findings = findings;
+        sources = new Sources(history);
+        plant = new PlayedPlant(history);
+        dropped = new DroppedParts(history);
+    }
+
+    static void check(History history, Findings findings) {
+        WholeStages check = new WholeStages(history, findings);
+        history.commits().stream().filter(commit -> commit.promisedOps() > 0).forEach(check::follow);
+    }
+
+    private void follow(Commit origin) {
+        List<RecordedOp> ops = origin.attempt().ops();
+        for (RecordedOp promised : ops) {
+            if (promised.stage() == 0
+                    || promised.preempts()
+                    || !(plant.isCommand(promised) || promised.claim() != null)
+                    || !PlayedPlant.isLastWord(ops, promised)) {
+                continue;
+            }
+            BagHistory.Use settler = settler(origin, promised);
+            boolean isSuperseded = settler != null && !settler.commit().origin().equals(origin);
+            if (isSuperseded
+                    && sources.priority(origin) == Priority.SAFETY
+                    && sources.isBelowSafety(requireNonNull(settler).commit())) {
+                findings.add(
+                        "a safety stage on " + promised.bag() + " was superseded from below safety",
+                        origin.attempt(),
+                        settler.commit().attempt());
+            }
+            for (Commit followUp : origin.followUps()) {
+                boolean isOwed = settler == null || history.surelyBefore(followUp, settler.commit());
+                if (followUp.stage() == promised.stage() && isOwed) {
+                    judgeLeftOut(promised, followUp);
+                } else if (followUp.stage() > promised.stage()
+                        && followUp.stage() != RecordedOp.TO_OTHER_SITE
+                        && isSuperseded) {
+                    judgeLater(promised, requireNonNull(settler), followUp);
+                }
+            }
+        }
+    }
+
+    /** The first write to the op's place that carried it out, or that was decided after it. */
+    private BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
+        List<BagHistory.Use> later = plant.outputOf(promised).writes().stream()
+                .filter(use -> PlayedPlant.shareAPlace(use.op(), promised))
+                .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
+                .filter(use -> use.commit().origin().equals(origin)
+                        ? use.commit().stage() == promised.stage()
+                        : history.surelyBefore(origin, use.commit().origin()))
+                .toList();
+        return later.stream()
+                .takeWhile(use -> use.commit().equals(later.get(0).commit()))
+                .reduce((earlier, last) -> last)
+                .orElse(null);
+    }
+
+    /** Some of a stage went ahead without this op, as it may if the op's device is merely dead. */
+    private void judgeLeftOut(RecordedOp promised, Commit followUp) {
+        Commit origin = followUp.origin();
+        Priority priority = sources.priority(origin);
+        if (priority == null || !plant.isCommand(promised) || isBeneathOwnHold(origin, promised)) {
+            return;
+        }
+        plant.holdAgainst(promised, priority, followUp)
+                .filter(hold -> sources.of(origin).stream()
+                        .noneMatch(source -> source.isUnderHolds(origin, promised.stage(), promised)))
+                .map(hold -> "a hold at " + hold.tuple())
+                .or(() -> plant.interlockAgainst(promised, followUp)
+                        .map(interlock -> "the interlock " + interlock.name()))
+                .ifPresent(obstacle -> findings.add(
+                        "some of a stage went ahead while " + obstacle + " stopped its command to " + promised.bag(),
+                        origin.attempt(),
+                        followUp.attempt()));
+    }
+
+    /** Whether it is a put whose transaction keeps a hold with no time on that output, and so does not mean it to act. */
+    private static boolean isBeneathOwnHold(Commit origin, RecordedOp put) {
+        HoldStack own = new HoldStack();
+        origin.attempt().ops().stream()
+                .filter(op -> op.claim() != null && op.stage() <= put.stage() && PlayedPlant.shareAnOutput(put, op))
+                .forEach(op -> own.claim(op, 0, 0));
+        return put.verb() == RecordedOp.Verb.PUT && own.all().stream().anyMatch(hold -> hold.lastsUs() == 0);
+    }
+
+    /** A later stage needs the superseded op's value to have been applied all the same, or a person's word. */
+    private void judgeLater(RecordedOp promised, BagHistory.Use superseder, Commit followUp) {
+        long dueUs = followUp.decidedUs() + history.slackUs();
+        CommittedPart part =
+                requireNonNull(history.part(superseder.commit().attempt().txn(), promised.bag()));
+        boolean wasApplied = superseder.op().verb() == promised.verb()
+                && Objects.equals(superseder.op().tuple(), promised.tuple())
+                && part.applied()
+                && part.appliedUs() <= dueUs
+                && part.changes().stream()
+                        .noneMatch(line -> line.event() == DeviceLine.Event.DROP
+                                && line.id() == superseder.op().id());
+        if (!wasApplied
+                && dropped.acknowledgedUs(
+                                followUp.origin(),
+                                promised.bag(),
+                                superseder.commit().decidedUs() - history.slackUs())
+                        > dueUs) {
+            findings.add(
+                    "a stage ran as if the superseded " + promised.tuple() + " on " + promised.bag()
+                            + " had been applied",
+                    followUp.origin().attempt(),
+                    superseder.commit().attempt(),
+                    followUp.attempt());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.rouse.verification;
+
+import static org.rouse.rules.Priority.MANUAL;
+import static org.rouse.rules.Priority.NORMAL;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.record.Attempt;
+import org.rouse.record.RecordLine;
+import org.rouse.rules.Priority;
+import org.rouse.verification.checks.Check;
+
+/** Legal and spoiled histories of a commit at 1 s whose later stages wait for half a minute or more. */
+class StageChecksTest {
+    private static final String STAGES = "put a/valve ('v', 1); then; put a/fan ('v', 80); put a/damper ('v', 100);"
+            + " put b/lamp ('v', 1); put b/notes ('running'); then; put a/tokens ('done')";
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "NORMAL | hold a/fan ('v', 0)        | a/damper | false",
+                "NORMAL | hold a/fan ('v', 0)        | b/lamp   | false",
+                "NORMAL | hold a/fan ('v', 0)        | b/notes  | false",
+                "NORMAL | put a/valve ('v', 0)       | b/notes  | false",
+                "NORMAL | put a/valve ('v', 2)       | b/notes  | true",
+                "NORMAL | hold a/fan ('v', 0) for 5s | b/notes  | true",
+                "NORMAL | hold a/fan ('v', 80)       | b/notes  | true",
+                "SAFETY | hold a/fan ('v', 0)        | b/notes  | true"
+            })
+    void aStageGoesAheadWithoutAFanOnlyIfNoHoldOrInterlockStopsThat(
+            Priority priority, String other, String ahead, boolean isLegal) {
+        PlantStory plant = new PlantStory("never dry; a/fan ('v', > 0); a/valve ('v', 0); end");
+        Attempt origin = plant.client(1_000, priority, STAGES);
+        plant.client(2_000, MANUAL, other);
+        plant.carriesOut(30_000, origin, 1, ahead);
+
+        plant.judge(isLegal, Check.WHOLE_STAGES, "stopped its command to a/fan");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"for 55s, true", "for 5s, false"})
+    void aRefusedStageWaitsOnlyForAsLongAsTheHoldStands(String time, boolean isLegal) {
+        PlantStory plant = new PlantStory("");
+        Attempt origin = plant.client(1_000, NORMAL, STAGES);
+        plant.client(1_001, MANUAL, "hold a/fan ('v', 0) " + time);
+        plant.aborts(1_100, null, new Attempt.Stage(origin.txn(), 1), "nok", "a/fan");
+        plant.carriesOut(60_000, origin, 1, "a/fan", "a/damper", "b/lamp", "b/notes");
+        plant.carriesOut(61_000, origin, 2, "a/tokens");
+
+        plant.judge(isLegal, Check.THEN_ORDER, "b/notes waited long");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAFETY, COMFORT, false", "SAFETY, MANUAL, false", "SAFETY, SAFETY, true", "MANUAL, COMFORT, true"})
+    void onlySafetySupersedesASafetyStage(Priority staged, Priority later, boolean isLegal) {
+        PlantStory plant = new PlantStory("");
+        plant.client(1_000, staged, STAGES);
+        plant.client(28_000, later, "put a/fan ('v', 0)");
+
+        plant.judge(isLegal, Check.WHOLE_STAGES, "superseded from below safety");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, 40000, true, true", "0, 40000, true, false", "0, 29000, true, true", "0, 29000, false, false"})
+    void aStageFollowsASupersededCommandOnlyIfItsValueWasAppliedOrAPersonAgreed(
+            int speed, int acknowledgedMs, boolean isItsAlarm, boolean isLegal) {
+        PlantStory plant = new PlantStory("");
+        Attempt origin = plant.client(1_000, NORMAL, STAGES);
+        plant.client(28_000, NORMAL, "put a/fan ('v', " + speed + ")");
+        String text = "its part of " + (isItsAlarm ? origin.txn() : "a.9.9") + " was superseded";
+        plant.story.line(new RecordLine.Acknowledged(Story.us(acknowledgedMs), "a", 1, "dropped", "a/fan", text, 1));
+        plant.carriesOut(30_000, origin, 1, "a/damper", "b/lamp", "b/notes");
+        plant.carriesOut(31_000, origin, 2, "a/tokens");
+
+        plant.judge(isLegal, Check.WHOLE_STAGES, "as if the superseded");
+    }
+}
