@@ -10,4 +10,4 @@ event at each outage was passed over: a restart of a lone coordinator would lose
 **Cost.** A date that jumps ahead in an outage expires events early. With a date that is set back by less than the outage, only the device's check is left: 0.4.0's firmware lacks it,
 and a vote that was given in time may commit up to a deadline later.
 
-**Tests.** `EventThroughOutageTest`, with right and wrong dates.
+**Tests.** `EventThroughOutageTest` for the shard, and `SamplesTest#anEventThatALockHasKeptPastItsTimeTakesNoOtherLock` for the device.

@@ -163,6 +163,18 @@ class SamplesTest {
     }
 
     @Test
+    void anEventThatALockHasKeptPastItsTimeTakesNoOtherLock() {
+        rig.sense(BADGE, 8);
+        rig.tell(prepare(1, 1, new Op.RdEvent(BADGE, 2)));
+        rig.board.runMs(60_100);
+
+        rig.tell(prepare(2, 2, new Op.GetEvent(BADGE, 2)));
+
+        assertThat(rig.board.log.starting("lock")).containsExactly("lock 1");
+        assertThat(rig.board.log.starting("expire")).containsExactly("expire 8");
+    }
+
+    @Test
     void aSixtyFifthEventIsReportedAsAnOverflow() {
         for (int badge = 0; badge < 65; badge++) {
             rig.sense(BADGE, badge);
