@@ -4,9 +4,8 @@ alarm's own `since`. With --control the coordinator is killed instead.
 
 import signal
 import time
-from datetime import datetime
 
-from rig.case import CONTROL, until, verdict
+from rig.case import CONTROL, moment, until, verdict
 from rig.lab import Lab
 from rig.webhook import Hook
 
@@ -17,7 +16,7 @@ lab = Lab({
     "points.csv": "device,point,role,type,initial\nh/co2,ppm,sensor,number,400\n",
 })
 lab.start(gateway=False)
-hook, delays, arguments = Hook(), [], lab.procs["c1"].args[1:]
+hook, delays = Hook(), []
 lab.spawn("webhook", "alarms", "--webhook", hook.url)
 until("the webhook", lambda: hook.posts)
 for turn in range(4):
@@ -25,7 +24,7 @@ for turn in range(4):
     lab.kill("c1") if CONTROL else lab.procs["c1"].send_signal(signal.SIGSTOP)
     until("cluster-down", lambda: hook.under("opened", TEXT))
     since = hook.under("opened", TEXT)[0]["since"]
-    delays.append(round(time.time() - datetime.fromisoformat(since[:23] + "+00:00").timestamp(), 2))
+    delays.append(round(time.time() - moment(since), 2))
     lab.coordinator(1) if CONTROL else lab.procs["c1"].send_signal(signal.SIGCONT)
     until("its end", lambda: hook.under("cleared", TEXT))
 verdict(min(delays) <= 6, "at least once within 5 s, plus the second between posts", f"{delays} s")

@@ -55,8 +55,8 @@ with c:
     c.start([north])
     second = take("second")
     c.start([node for node in c.coordinators if node is not north])
-    time.sleep(20)
-    taken = [[e["tuple"] for e in c.call("GET", "/v1/bags/clinic/taken", node=n)[1].get("entries", [])] for n in range(4)]
-    verdict(second[0] != "committed",
+    until("every coordinator", lambda: all(n["up"] for n in c.get("/v1/status")["coordinators"]))
+    taken = [[e["tuple"] for e in c.get("/v1/bags/clinic/taken", node=n)["entries"]] for n in range(4)]
+    verdict(second[0] != "committed" and taken == [[["first"]]] * 4,
             "the token is taken once, and every commit survives",
             f"first {first}, second {second}; with all up, the four coordinators show clinic/taken as {taken}")
