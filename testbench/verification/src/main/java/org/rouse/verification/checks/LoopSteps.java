@@ -44,12 +44,12 @@ final class LoopSteps {
     private final History history;
     private final LoggedReadings logged;
     private final UnchangedOutputs unchanged;
-    private final SettingReads settings;
+    private final SettingReaders settings;
     private final Rule loop;
     private final Map<List<Object>, List<Life>> commands = new HashMap<>();
 
     private LoopSteps(
-            History history, LoggedReadings logged, UnchangedOutputs unchanged, SettingReads settings, Rule loop) {
+            History history, LoggedReadings logged, UnchangedOutputs unchanged, SettingReaders settings, Rule loop) {
         this.history = history;
         this.logged = logged;
         this.unchanged = unchanged;
@@ -72,7 +72,7 @@ final class LoopSteps {
         }
         LoggedReadings logged = new LoggedReadings(history);
         UnchangedOutputs unchanged = new UnchangedOutputs(history);
-        SettingReads settings = new SettingReads(history);
+        SettingReaders settings = new SettingReaders(history);
         for (Rule rule : rules) {
             if (rule.watchOnly()) {
                 history.firings(rule)

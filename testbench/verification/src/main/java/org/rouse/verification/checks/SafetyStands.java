@@ -29,14 +29,14 @@ final class SafetyStands {
     private final History history;
     private final Findings findings;
     private final Sources sources;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
     private final TrueStarts starts;
 
     private SafetyStands(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         sources = new Sources(history);
-        plant = new PlayedPlant(history);
+        plant = new ReplayedPlant(history);
         starts = new TrueStarts(history, sources);
     }
 
@@ -76,7 +76,7 @@ final class SafetyStands {
         for (CommittedPart part : device.parts()) {
             Commit commit = part.commit();
             for (RecordedOp op : part.ops()) {
-                if (!plant.isCommand(op) || !PlayedPlant.isLastWord(part.ops(), op)) {
+                if (!plant.isCommand(op) || !ReplayedPlant.isLastWord(part.ops(), op)) {
                     continue;
                 }
                 String point = DeviceHistory.point(op.tuple());
@@ -143,7 +143,7 @@ final class SafetyStands {
                         .touches(fromUs, toUs)
                 && commands.stream().anyMatch(op -> plant.outputOf(op).between(fromUs, toUs).stream()
                         .allMatch(state -> !state.holds().isEmpty()
-                                && PlayedPlant.stops(state.holds().get(0).op(), op, source.priority())));
+                                && ReplayedPlant.stops(state.holds().get(0).op(), op, source.priority())));
         return waited ? toUs : Spans.FOREVER_US;
     }
 

@@ -45,7 +45,7 @@ final class ThenOrder {
     private final History history;
     private final Findings findings;
     private final DroppedParts dropped;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
@@ -58,7 +58,7 @@ final class ThenOrder {
         this.history = history;
         this.findings = findings;
         dropped = new DroppedParts(history);
-        plant = new PlayedPlant(history);
+        plant = new ReplayedPlant(history);
     }
 
     static void check(History history, Findings findings) {

@@ -24,11 +24,11 @@ import org.rouse.verification.history.Spans;
 final class TowardSafety {
     private final History history;
     private final Findings findings;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
     private final Interlock interlock;
     private final List<Commit> exempted;
 
-    private TowardSafety(History history, Findings findings, PlayedPlant plant, Interlock interlock) {
+    private TowardSafety(History history, Findings findings, ReplayedPlant plant, Interlock interlock) {
         this.history = history;
         this.findings = findings;
         this.plant = plant;
@@ -41,7 +41,7 @@ final class TowardSafety {
     }
 
     static void check(History history, Findings findings) {
-        PlayedPlant plant = new PlayedPlant(history);
+        ReplayedPlant plant = new ReplayedPlant(history);
         for (Interlock interlock : history.scenario().site().interlocks()) {
             if (!interlock.exempt().isEmpty()) {
                 TowardSafety check = new TowardSafety(history, findings, plant, interlock);
@@ -50,21 +50,21 @@ final class TowardSafety {
         }
     }
 
-    private void follow(Interlock.Term term, PlayedOutput output) {
+    private void follow(Interlock.Term term, ReplayedOutput output) {
         commits(output)
                 .filter(commit -> !plant.isExempt(commit, interlock))
                 .filter(commit -> !Owners.TIME_IS_UP.equals(commit.attempt().rule()))
                 .forEach(commit -> judge(term, output, commit));
     }
 
-    private void judge(Interlock.Term term, PlayedOutput output, Commit commit) {
+    private void judge(Interlock.Term term, ReplayedOutput output, Commit commit) {
         long blamelessUs = exempted.stream()
                 .filter(other -> !history.surelyBefore(other, commit))
                 .mapToLong(other -> other.decidedUs() - history.slackUs())
                 .min()
                 .orElse(Spans.FOREVER_US);
-        List<PlayedOutput.State> states = output.after(commit);
-        for (PlayedOutput.State state : states) {
+        List<ReplayedOutput.State> states = output.after(commit);
+        for (ReplayedOutput.State state : states) {
             DeviceLine line = requireNonNull(state.line());
             if (line.atUs() >= blamelessUs
                     || line.tuple() == null
@@ -88,21 +88,21 @@ final class TowardSafety {
 
     /** The value that the output would have now, had it gone on from {@code before} and not from {@code after}. */
     private static @Nullable Tuple without(
-            PlayedOutput.State before, PlayedOutput.State after, PlayedOutput.State now) {
+            ReplayedOutput.State before, ReplayedOutput.State after, ReplayedOutput.State now) {
         List<HoldStack.Hold> left = before.holds().stream()
                 .filter(hold -> after.has(hold.op())
                         ? now.has(hold.op())
                         : hold.lastsUs() == 0 || hold.appliedUs() + hold.lastsUs() > now.sinceUs() || now.equals(after))
                 .toList();
-        return new PlayedOutput.State(null, left, before.base()).value();
+        return new ReplayedOutput.State(null, left, before.base()).value();
     }
 
     private static boolean isWorse(Interlock.Term term, @Nullable Tuple value, @Nullable Tuple displaced) {
-        if (value == null || displaced == null || !PlayedPlant.meets(term, value) || value.equals(displaced)) {
+        if (value == null || displaced == null || !ReplayedPlant.meets(term, value) || value.equals(displaced)) {
             return false;
         }
         // Past a bound such as "> 0", a value is further from safety if it is ">" the other too.
-        return !PlayedPlant.meets(term, displaced)
+        return !ReplayedPlant.meets(term, displaced)
                 || (term.condition() instanceof Condition.Compare bound
                         && bound.relation() != Relation.NOT_EQUAL
                         && bound.relation().holds(value.get(1), displaced.get(1)));
@@ -110,15 +110,15 @@ final class TowardSafety {
 
     private boolean isBroken(long atUs) {
         return interlock.terms().stream().allMatch(term -> outputs(term)
-                .anyMatch(output -> PlayedPlant.meets(
+                .anyMatch(output -> ReplayedPlant.meets(
                         term, output.at(atUs + history.slackUs()).value())));
     }
 
-    private Stream<PlayedOutput> outputs(Interlock.Term term) {
+    private Stream<ReplayedOutput> outputs(Interlock.Term term) {
         return term.devices().stream().map(device -> plant.output(device, term.point()));
     }
 
-    private static Stream<Commit> commits(PlayedOutput output) {
+    private static Stream<Commit> commits(ReplayedOutput output) {
         return output.writes().stream().map(BagHistory.Use::commit).distinct();
     }
 }

@@ -14,14 +14,14 @@ import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
-/** A setpoint or schedule takes only sound orders, and shows what those and the time come to. {@link SettingReads} judges its readers. */
+/** A setpoint or schedule takes only sound orders, and shows what those and the time come to. {@link SettingReaders} judges its readers. */
 final class TrueSettings {
     private static final long LOOK_EVERY_US = 10 * Times.SECOND_US;
 
     private TrueSettings() {}
 
     static void check(History history, Findings findings) {
-        new SettingReads(history).check(findings);
+        new SettingReaders(history).check(findings);
         for (StoreBag bag : history.scenario().site().bags()) {
             if (bag.derivation() instanceof Setting setting) {
                 List<BagState> states = BagState.allOf(history, bag);

@@ -25,14 +25,14 @@ import org.rouse.verification.history.Times;
 /** A loop's step leaves out a command that stands, and still commits only where a client's same lines would. */
 final class UnchangedOutputs {
     private final History history;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
 
     /** For each device, the commits that read its health. They show what its building knew. */
     private final Map<String, List<BagHistory.Use>> healthReads = new HashMap<>();
 
     UnchangedOutputs(History history) {
         this.history = history;
-        plant = new PlayedPlant(history);
+        plant = new ReplayedPlant(history);
         for (Commit commit : history.commits()) {
             commit.ops().stream()
                     .filter(op -> op.verb() == RecordedOp.Verb.RD && Names.isHealth(op.bag()))

@@ -22,13 +22,13 @@ final class WholeInThePlant {
     private final History history;
     private final Findings findings;
     private final Sources sources;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
 
     private WholeInThePlant(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         sources = new Sources(history);
-        plant = new PlayedPlant(history);
+        plant = new ReplayedPlant(history);
     }
 
     static void check(History history, Findings findings) {
@@ -50,12 +50,12 @@ final class WholeInThePlant {
             if (op.preempts() && !mayPreempt(part, op, candidates)) {
                 report(part, "had a hold ended that was below no safety put");
             }
-            List<PlayedOutput.State> states =
+            List<ReplayedOutput.State> states =
                     plant.isCommand(op) ? plant.outputOf(op).after(part.commit()) : List.of();
             if (candidates.isEmpty() || states.isEmpty()) {
                 continue;
             }
-            HoldStack.Hold mask = PlayedPlant.isLastWord(part.ops(), op) ? mask(op, origin, states) : null;
+            HoldStack.Hold mask = ReplayedPlant.isLastWord(part.ops(), op) ? mask(op, origin, states) : null;
             if (mask != null && candidates.stream().allMatch(source -> mustMove(source, part.commit(), op))) {
                 report(
                         part,
@@ -72,10 +72,10 @@ final class WholeInThePlant {
     }
 
     /** Another transaction's hold that was there before the command, and that the mere passing of time let drive the output in its place. */
-    private HoldStack.@Nullable Hold mask(RecordedOp command, Commit origin, List<PlayedOutput.State> states) {
-        PlayedOutput output = plant.outputOf(command);
+    private HoldStack.@Nullable Hold mask(RecordedOp command, Commit origin, List<ReplayedOutput.State> states) {
+        ReplayedOutput output = plant.outputOf(command);
         List<HoldStack.Hold> left = new ArrayList<>(states.get(0).holds());
-        for (PlayedOutput.State state : states) {
+        for (ReplayedOutput.State state : states) {
             left.removeIf(hold -> output.lapses(hold) && !state.has(hold.op()));
             // A put beneath its transaction's own hold is meant to act only once that has ended.
             boolean isDue = command.verb() == RecordedOp.Verb.HOLD
@@ -107,7 +107,7 @@ final class WholeInThePlant {
             }
         });
         return !source.isUnderHolds(commit.origin(), commit.stage(), command)
-                && changes.stream().anyMatch(op -> op.stage() > 0 || !PlayedPlant.shareAnOutput(command, op));
+                && changes.stream().anyMatch(op -> op.stage() > 0 || !ReplayedPlant.shareAnOutput(command, op));
     }
 
     private static boolean mayPreempt(CommittedPart part, RecordedOp release, List<Sources.Source> candidates) {
@@ -116,7 +116,7 @@ final class WholeInThePlant {
                 && (candidates.isEmpty()
                         || candidates.stream().anyMatch(source -> source.priority() == Priority.SAFETY))
                 && part.ops().stream()
-                        .anyMatch(op -> op.verb() == RecordedOp.Verb.PUT && PlayedPlant.shareAnOutput(release, op));
+                        .anyMatch(op -> op.verb() == RecordedOp.Verb.PUT && ReplayedPlant.shareAnOutput(release, op));
     }
 
     private void report(CommittedPart part, String what) {

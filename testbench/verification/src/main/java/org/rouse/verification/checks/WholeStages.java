@@ -22,14 +22,14 @@ final class WholeStages {
     private final History history;
     private final Findings findings;
     private final Sources sources;
-    private final PlayedPlant plant;
+    private final ReplayedPlant plant;
     private final DroppedParts dropped;
 
     private WholeStages(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         sources = new Sources(history);
-        plant = new PlayedPlant(history);
+        plant = new ReplayedPlant(history);
         dropped = new DroppedParts(history);
     }
 
@@ -44,7 +44,7 @@ final class WholeStages {
             if (promised.stage() == 0
                     || promised.preempts()
                     || !(plant.isCommand(promised) || promised.claim() != null)
-                    || !PlayedPlant.isLastWord(ops, promised)) {
+                    || !ReplayedPlant.isLastWord(ops, promised)) {
                 continue;
             }
             BagHistory.Use settler = settler(origin, promised);
@@ -73,7 +73,7 @@ final class WholeStages {
     /** The first write to the op's place that carried it out, or that was decided after it. */
     private BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
         List<BagHistory.Use> later = plant.outputOf(promised).writes().stream()
-                .filter(use -> PlayedPlant.shareAPlace(use.op(), promised))
+                .filter(use -> ReplayedPlant.shareAPlace(use.op(), promised))
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .filter(use -> use.commit().origin().equals(origin)
                         ? use.commit().stage() == promised.stage()
@@ -108,7 +108,7 @@ final class WholeStages {
     private static boolean isBeneathOwnHold(Commit origin, RecordedOp put) {
         HoldStack own = new HoldStack();
         origin.attempt().ops().stream()
-                .filter(op -> op.claim() != null && op.stage() <= put.stage() && PlayedPlant.shareAnOutput(put, op))
+                .filter(op -> op.claim() != null && op.stage() <= put.stage() && ReplayedPlant.shareAnOutput(put, op))
                 .forEach(op -> own.claim(op, 0, 0));
         return put.verb() == RecordedOp.Verb.PUT && own.all().stream().anyMatch(hold -> hold.lastsUs() == 0);
     }

@@ -24,7 +24,7 @@ import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /** One actuator's point through a run: what its device really had, going by its own lines, and what the commits had decided for it. */
-final class PlayedOutput {
+final class ReplayedOutput {
     /**
      * What the device had from one of its lines on.
      *
@@ -59,7 +59,7 @@ final class PlayedOutput {
     private final Map<Long, Commit> holders = new HashMap<>();
     private final Set<Long> lapsed = new HashSet<>();
 
-    PlayedOutput(History history, DeviceHistory device, String point) {
+    ReplayedOutput(History history, DeviceHistory device, String point) {
         this.history = history;
         this.device = device;
         this.point = point;

@@ -19,11 +19,11 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 
 /** A run's outputs, each played when it is first asked for, and what the manual says must stop a command to one. */
-final class PlayedPlant {
+final class ReplayedPlant {
     private final History history;
-    private final Map<List<String>, PlayedOutput> outputs = new HashMap<>();
+    private final Map<List<String>, ReplayedOutput> outputs = new HashMap<>();
 
-    PlayedPlant(History history) {
+    ReplayedPlant(History history) {
         this.history = history;
     }
 
@@ -64,14 +64,14 @@ final class PlayedPlant {
                 && device.role(op.tuple()) == Point.Role.ACTUATOR;
     }
 
-    PlayedOutput outputOf(RecordedOp op) {
+    ReplayedOutput outputOf(RecordedOp op) {
         return output(op.bag(), DeviceHistory.point(op.tuple()));
     }
 
-    PlayedOutput output(String device, String point) {
+    ReplayedOutput output(String device, String point) {
         return outputs.computeIfAbsent(
                 List.of(device, point),
-                any -> new PlayedOutput(history, requireNonNull(history.device(device)), point));
+                any -> new ReplayedOutput(history, requireNonNull(history.device(device)), point));
     }
 
     /** A hold of another transaction that would have stopped the commit, had it included the command. */
@@ -87,7 +87,7 @@ final class PlayedPlant {
      * outputs that nothing is about to move meet all the others. It gives no judgement on a command that may lead out of a breach.
      */
     Optional<Interlock> interlockAgainst(RecordedOp command, Commit commit) {
-        PlayedOutput output = outputOf(command);
+        ReplayedOutput output = outputOf(command);
         return history.scenario().site().interlocks().stream()
                 .filter(interlock -> interlock.terms().stream().anyMatch(term -> names(term, command)))
                 .filter(interlock ->

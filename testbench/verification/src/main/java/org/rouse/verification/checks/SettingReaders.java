@@ -23,13 +23,13 @@ import org.rouse.verification.history.Times;
  * A commit reads the value that the orders before it give a setting. One shard's log orders its own commits exactly. Of another shard's
  * orders, a commit must see those that were decided before it began.
  */
-final class SettingReads {
+final class SettingReaders {
     private record Orders(Setting setting, List<BagState> states) {}
 
     private final History history;
     private final Map<String, Orders> settings = new LinkedHashMap<>();
 
-    SettingReads(History history) {
+    SettingReaders(History history) {
         this.history = history;
         for (StoreBag bag : history.scenario().site().bags()) {
             if (bag.derivation() instanceof Setting setting) {
