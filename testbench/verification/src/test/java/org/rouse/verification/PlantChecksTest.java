@@ -153,6 +153,24 @@ class PlantChecksTest {
         plant.judge(isLegal, Check.LOOP_STEPS, "breaks `rd a/level");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "put a/valve ('v', 1); then; put a/fan ('v', 0)  | true",
+                "put a/valve ('v', 1); then; put a/fan ('v', 80) | false",
+                "hold a/fan ('v', 0) for 1s                      | false"
+            })
+    void aStepWakesAnOutputThatHasItsValueOnlyIfAWaitingStageOwesItAnother(String other, boolean isLegal) {
+        PlantStory plant = new PlantStory(LOOP.formatted(""));
+        plant.client(1_000, NORMAL, "put a/fan ('v', 80)");
+        plant.client(2_000, NORMAL, other);
+        plant.steps(30_000, 30_100, "air", "put a/fan ('v', 80); put a/damper ('v', 100)");
+
+        plant.judge(isLegal, Check.LOOP_STEPS, "woke a/fan");
+    }
+
     private static RecordedOp read(String bag, Tuple tuple) {
         return new RecordedOp(RecordedOp.Verb.RD, bag, tuple, 0, null, 0);
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.WiredSpecs;
@@ -16,6 +17,7 @@ import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
@@ -37,7 +39,7 @@ import org.rouse.tuples.Value;
  * @param owed the ops that earlier commits have yet to carry out after {@code then}
  * @param undecided the ops of other transactions that may yet commit
  * @param written the value that the output takes for a command
- * @param runOut the holds whose time is over, and whose end has yet to be logged
+ * @param leftUs for each timed hold of the log, the time that it has left
  */
 public record OutputOutlook(
         PriorityLayers commanded,
@@ -46,7 +48,7 @@ public record OutputOutlook(
         List<Op> owed,
         List<Op> undecided,
         UnaryOperator<Value> written,
-        List<Op> runOut) {
+        Map<Op, Long> leftUs) {
     /** Why an output may not stand as it is commanded. */
     public enum Doubt {
         PENDING("it has yet to apply a commit", true),
@@ -66,13 +68,19 @@ public record OutputOutlook(
         }
     }
 
+    /** Whether the op, which ends this timed hold, is a release or a timed hold that leaves the output before that one would have. */
+    boolean cutsShort(Op op, Op hold) {
+        return (op.getVerb() == Verb.RELEASE || op.getLastsMs() > 0)
+                && op.getLastsMs() * 1000 < leftUs.getOrDefault(hold, hold.getLastsMs() * 1000);
+    }
+
     /** Where the command takes the output. */
     Value valueOf(Op command) {
         return written.apply(PriorityLayers.value(command));
     }
 
     public OutputOutlook with(List<Op> otherOwed, List<Op> otherUndecided) {
-        return new OutputOutlook(commanded, lingering, unknown, otherOwed, otherUndecided, written, runOut);
+        return new OutputOutlook(commanded, lingering, unknown, otherOwed, otherUndecided, written, leftUs);
     }
 
     /**
@@ -129,9 +137,8 @@ public record OutputOutlook(
                 List.of(),
                 written,
                 kept.stream()
-                        .filter(hold -> ActuatorHolds.endsUs(hold, nowUs) <= nowUs)
-                        .map(Holding::getOp)
-                        .toList());
+                        .filter(ActuatorHolds::isTimed)
+                        .collect(Collectors.toMap(Holding::getOp, hold -> ActuatorHolds.endsUs(hold, nowUs) - nowUs)));
     }
 
     /** What the register of wired equipment last showed. */

@@ -65,12 +65,11 @@ final class PlayedOutput {
                 .filter(hold -> hold.getVerb() == Verb.HOLD && PriorityLayers.ends(op, hold))
                 .toList();
         boolean uncovers = ended.stream().anyMatch(hold -> hold.getLastsMs() == 0);
-        Predicate<Op> comesSooner = command -> op.getVerb() == Verb.RELEASE
-                && ended.stream()
-                        .anyMatch(hold -> reachable.contains(hold)
-                                && reachable.indexOf(hold) < reachable.indexOf(command)
-                                && !outlook.runOut().contains(hold)
-                                && !valueOf(hold).equals(valueOf(command)));
+        Predicate<Op> comesSooner = command -> ended.stream()
+                .anyMatch(hold -> reachable.contains(hold)
+                        && reachable.indexOf(hold) < reachable.indexOf(command)
+                        && outlook.cutsShort(op, hold)
+                        && !valueOf(hold).equals(valueOf(command)));
         return withOthers().reachable().stream()
                 .filter(command ->
                         command.equals(op) || (uncovers && !reachable.contains(command)) || comesSooner.test(command))

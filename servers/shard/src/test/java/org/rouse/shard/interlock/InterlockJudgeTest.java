@@ -102,7 +102,7 @@ class InterlockJudgeTest {
                         .map(this::op)
                         .toList(),
                 command -> command,
-                List.of());
+                Map.of());
     }
 
     private Op op(Command command) {

@@ -8,6 +8,7 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 
@@ -15,6 +16,22 @@ import org.rouse.record.DeviceLine;
 class PlantSeedsTest {
     @TempDir
     Path folder;
+
+    @ParameterizedTest
+    @CsvSource({"3s, false", "45s, true", "70s, true"})
+    void aTimedHoldThatKeepsAnInterlockIsReplacedOnlyByOneThatEndsNoSooner(String time, boolean commits) {
+        Played played = new Stage(folder)
+                .device("a/s", "sensor", "0")
+                .actuators("a/pump", "a/valve")
+                .rules(lines("never dead-head; a/pump ('v', > 0); a/valve ('v', < 10); exempt flush; end"))
+                .rules(lines("rule flush; priority safety; when; rd a/s ('v', 1); do; put a/pump ('v', 80); end"))
+                .sample(2_000, "a/s", 1, "")
+                .request(4_000, "stop", COMFORT, lines("hold a/pump ('v', 0) for 70s"))
+                .request(34_000, "anew", COMFORT, lines("hold a/pump ('v', 0) for " + time))
+                .play(110);
+
+        assertThat(played.result("anew").committed()).isEqualTo(commits);
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"a/gas", "b/gas"})

@@ -208,7 +208,7 @@ final class LoopSteps {
                     return "committed without " + put.getValue() + " on " + put.getKey() + ", though " + obstacle;
                 }
             } else if (standing.equals(Set.of(put.getValue()))
-                    && !requireNonNull(history.device(put.getKey())).wasClaimed(put.getValue())) {
+                    && !unchanged.isOwedAnother(commit, put.getKey(), put.getValue())) {
                 return "woke " + put.getKey() + " for the command that it had";
             }
         }

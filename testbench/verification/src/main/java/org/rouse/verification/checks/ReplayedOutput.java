@@ -190,8 +190,8 @@ final class ReplayedOutput {
                 || at(commit.begunUs()).has(hold.op());
     }
 
-    private boolean mayBeBefore(Commit one, Commit other) {
-        return !one.equals(other) && !history.surelyBefore(other, one);
+    private boolean mayBeBefore(Commit writer, Commit commit) {
+        return !writer.equals(commit) && !history.surelyBefore(commit, writer);
     }
 
     private int countUpTo(Commit commit) {

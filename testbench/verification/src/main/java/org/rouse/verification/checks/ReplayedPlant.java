@@ -10,10 +10,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Interlock;
+import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.tuples.Tuple;
+import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
@@ -119,6 +121,21 @@ final class ReplayedPlant {
             }
         }
         return lastUs;
+    }
+
+    /** The first write to the op's place that carried it out, or that was decided after it. */
+    BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
+        List<BagHistory.Use> later = outputOf(promised).writes().stream()
+                .filter(use -> ReplayedPlant.shareAPlace(use.op(), promised))
+                .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
+                .filter(use -> use.commit().origin().equals(origin)
+                        ? use.commit().stage() == promised.stage()
+                        : history.surelyBefore(origin, use.commit().origin()))
+                .toList();
+        return later.stream()
+                .takeWhile(use -> use.commit().equals(later.get(0).commit()))
+                .reduce((earlier, last) -> last)
+                .orElse(null);
     }
 
     boolean isExempt(Commit commit, Interlock interlock) {

@@ -60,6 +60,22 @@ final class UnchangedOutputs {
                 .orElse(null);
     }
 
+    /** Whether a waiting stage owed the output another value at some time of the step, which then has to take that one's place. */
+    boolean isOwedAnother(Commit step, String device, Tuple value) {
+        RecordedOp command = new RecordedOp(RecordedOp.Verb.PUT, device, value, 0, null, 0);
+        return history.commits().stream()
+                .filter(origin -> origin.promisedOps() > 0 && !history.surelyBefore(step, origin))
+                .anyMatch(origin -> origin.attempt().ops().stream()
+                        .filter(op ->
+                                op.stage() > 0 && ReplayedPlant.shareAPlace(op, command) && !value.equals(op.tuple()))
+                        .anyMatch(op -> isOwedAt(origin, op, step.begunUs() - history.slackUs())));
+    }
+
+    private boolean isOwedAt(Commit origin, RecordedOp promised, long atUs) {
+        BagHistory.Use settler = plant.settler(origin, promised);
+        return settler == null || settler.commit().decidedUs() >= atUs;
+    }
+
     /** Either the trouble has lasted too long to be unknown, or a commit read of it and it has gone on ever since. */
     private boolean isKnownToBeUnfit(DeviceHistory device, Commit step) {
         Outages outages = history.outages();

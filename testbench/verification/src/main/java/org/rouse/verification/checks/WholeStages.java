@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
-import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
@@ -47,7 +45,7 @@ final class WholeStages {
                     || !ReplayedPlant.isLastWord(ops, promised)) {
                 continue;
             }
-            BagHistory.Use settler = settler(origin, promised);
+            BagHistory.Use settler = plant.settler(origin, promised);
             boolean isSuperseded = settler != null && !settler.commit().origin().equals(origin);
             if (isSuperseded
                     && sources.priority(origin) == Priority.SAFETY
@@ -68,21 +66,6 @@ final class WholeStages {
                 }
             }
         }
-    }
-
-    /** The first write to the op's place that carried it out, or that was decided after it. */
-    private BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
-        List<BagHistory.Use> later = plant.outputOf(promised).writes().stream()
-                .filter(use -> ReplayedPlant.shareAPlace(use.op(), promised))
-                .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
-                .filter(use -> use.commit().origin().equals(origin)
-                        ? use.commit().stage() == promised.stage()
-                        : history.surelyBefore(origin, use.commit().origin()))
-                .toList();
-        return later.stream()
-                .takeWhile(use -> use.commit().equals(later.get(0).commit()))
-                .reduce((earlier, last) -> last)
-                .orElse(null);
     }
 
     /** Some of a stage went ahead without this op, as it may if the op's device is merely dead. */
