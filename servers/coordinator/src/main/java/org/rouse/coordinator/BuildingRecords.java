@@ -52,8 +52,10 @@ final class BuildingRecords {
         trends.keepFor(Duration.ofDays(retention.trendDays()));
     }
 
-    void startAt(long index, Supplier<ShardState> state) {
+    void startAt(long index, int version, Supplier<ShardState> state) {
         int epoch = state.get().epoch().number();
+        audit.snapshotIsOf(version, epoch, index);
+        trends.snapshotIsOf(version, epoch, index);
         audit.startAt(epoch, index, recorder.steadyUs(), () -> recorder.recallActions(state.get()));
         trends.startAt(epoch, index, recorder.steadyUs(), () -> recorder.recallValues(state.get()));
     }

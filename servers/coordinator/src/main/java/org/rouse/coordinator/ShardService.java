@@ -100,7 +100,7 @@ final class ShardService implements ReplicatedService {
         } else if (request.hasRecall() || request.hasAudit() || request.hasTrend()) {
             searches.take(question, result, found -> search(request, replyTo(request, found)));
         } else if (request.hasPointValues()) {
-            shard.readOnly(
+            shard.readCurrent(
                     request,
                     reply,
                     () -> reply.accept(ShardReply.newBuilder()
@@ -136,7 +136,7 @@ final class ShardService implements ReplicatedService {
 
     private void search(ShardRequest request, Consumer<ShardReply> reply) {
         if (request.hasRecall()) {
-            shard.readOnly(
+            shard.readCurrent(
                     request,
                     reply,
                     () -> history.recall(
@@ -145,7 +145,7 @@ final class ShardService implements ReplicatedService {
                             page -> reply.accept(
                                     ShardReply.newBuilder().setDecisions(page).build())));
         } else {
-            shard.readOnly(request, reply, () -> records.answer(request, shard.committed(), reply));
+            shard.readCurrent(request, reply, () -> records.answer(request, shard.committed(), reply));
         }
     }
 
@@ -260,7 +260,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void startsEmpty() {
         history.clear();
-        records.startAt(0, shard::committed);
+        records.startAt(0, shard.loggedVersion(), shard::committed);
     }
 
     @Override
@@ -344,7 +344,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void restore(MachineImage snapshot) {
         shard.restore(snapshot);
-        records.startAt(snapshotIndex, shard::committed);
+        records.startAt(snapshotIndex, shard.loggedVersion(), shard::committed);
         revocations.learn(shard.barredTokens());
         history.add(shard.decisionsAfter(history.cursor()));
     }

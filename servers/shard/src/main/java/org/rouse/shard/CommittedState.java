@@ -91,6 +91,11 @@ final class CommittedState implements ShardState.Listener {
         return Math.max(version, host.clusterVersion());
     }
 
+    /** The cluster version of the last entry. */
+    int loggedVersion() {
+        return version;
+    }
+
     /** Makes sure that the entry holds nothing newer than the cluster version that it is marked with. */
     byte[] encode(LogEntry entry) {
         host.release().requireWritable(entry.getFormat(), entry);

@@ -199,8 +199,25 @@ public final class Shard implements Replica.Machine {
         }
     }
 
+    /** The cluster version of the last entry that this member has applied. */
+    public int loggedVersion() {
+        return committedState.loggedVersion();
+    }
+
+    /** Does work that changes nothing, on the log's loop, once this member is known to have every commit that was answered before the call. */
+    public void readCurrent(ShardRequest request, Consumer<ShardReply> reply, Runnable work) {
+        Consumer<ShardReply> back = answer -> runner.handBack(() -> {
+            if (answer.getKindCase() == ShardReply.KindCase.KIND_NOT_SET) {
+                readOnly(request, reply, work);
+            } else {
+                reply.accept(answer);
+            }
+        });
+        runner.ask(back, leader -> leader.confirm(back));
+    }
+
     /** Serves a request that changes nothing and needs no leader's state. An internal error ends it alone. */
-    public void readOnly(ShardRequest request, Consumer<ShardReply> reply, Runnable work) {
+    private void readOnly(ShardRequest request, Consumer<ShardReply> reply, Runnable work) {
         try {
             work.run();
         } catch (RuntimeException | StackOverflowError error) {

@@ -286,6 +286,12 @@ final class ShardLeader {
                         request, reply, () -> context.obey(request.getOrderId(), () -> serve(request, reply))));
     }
 
+    /** Gives an empty reply once it is proved that no later leader had been elected at the call. */
+    void confirm(Consumer<ShardReply> untracked) {
+        Consumer<ShardReply> reply = replies.track(untracked);
+        context.agenda().run(() -> context.log().afterBarrier(() -> reply.accept(ShardReply.getDefaultInstance())));
+    }
+
     void readFailed(ShardRequest request, Throwable error, Consumer<ShardReply> reply) {
         context.agenda().run(() -> errorContainment.readFailed(request, error, reply));
     }

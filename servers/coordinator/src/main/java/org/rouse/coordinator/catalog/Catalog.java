@@ -22,6 +22,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.volumes.VolumeStore;
 import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
@@ -115,6 +116,7 @@ public final class Catalog implements ReplicatedService {
             CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(snapshot.chunks()));
             host.release().requireReadable(image.getFormat(), "the catalog");
             state = new CatalogState(image);
+            audit.snapshotIsOf(image.getFormat(), 0, snapshotIndex);
             audit.startAt(0, snapshotIndex, 0, () -> recorder.recall(state::actions));
             overridden = false;
         } catch (InvalidProtocolBufferException e) {
@@ -177,25 +179,34 @@ public final class Catalog implements ReplicatedService {
 
     @Override
     public void answer(Question question, Consumer<Result> result) {
+        CatalogLeader leading = Objects.requireNonNull(leader);
         if (question.getCatalog().hasAudit()) {
-            searches.take(question, result, answer -> {
-                List<Action> undoings = state.undoings();
-                audit.read(
-                        all -> CatalogLeader.reply(CatalogReply.newBuilder()
-                                .setAudit(AuditSearch.withUndoneMarked(
-                                        AuditSearch.page(
-                                                all, question.getCatalog().getAudit()),
-                                        "",
-                                        undoings))),
-                        found -> answer.accept(
-                                found != null
-                                        ? found
-                                        : LeaderCaller.unavailable(
-                                                "the catalog's leader could not read its audit; ask again")));
-            });
+            searches.take(
+                    question,
+                    result,
+                    answer -> leading.errors.guard(
+                            answer,
+                            () -> leading.confirm(logged -> {
+                                if (logged.hasCatalog()) {
+                                    search(question.getCatalog().getAudit(), answer);
+                                } else {
+                                    answer.accept(logged);
+                                }
+                            })));
             return;
         }
-        CatalogLeader leading = Objects.requireNonNull(leader);
         leading.errors.guard(result, () -> leading.answer(question.getCatalog(), result));
+    }
+
+    private void search(AuditQuery query, Consumer<Result> answer) {
+        List<Action> undoings = state.undoings();
+        audit.read(
+                all -> CatalogLeader.reply(CatalogReply.newBuilder()
+                        .setAudit(AuditSearch.withUndoneMarked(AuditSearch.page(all, query), "", undoings))),
+                found -> answer.accept(
+                        found != null
+                                ? found
+                                : LeaderCaller.unavailable(
+                                        "the catalog's leader could not read its audit; ask again")));
     }
 }

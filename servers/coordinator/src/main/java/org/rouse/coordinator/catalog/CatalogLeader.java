@@ -52,6 +52,9 @@ final class CatalogLeader {
     private static final long TICK_US = 250_000;
     private static final long BUSY_TICK_US = 10_000;
 
+    /** The edit of an entry that only proves who leads. */
+    private static final UnaryOperator<Directory> BARRIER = directory -> directory;
+
     final CatalogErrors errors;
     private final CatalogState state;
     private final Consumer<CatalogFact> log;
@@ -177,6 +180,11 @@ final class CatalogLeader {
     /** Tells {@code logged} when the change has been applied here, or why it was not made. */
     void change(long request, UnaryOperator<Directory> edit, @Nullable SiteChange site, Consumer<Result> logged) {
         change(new Change(request, edit, site, site == null ? null : CatalogActions.of(site.getSite()), logged));
+    }
+
+    /** Tells {@code logged} once a new entry is applied, which proves that no later leader had been elected at the call. */
+    void confirm(Consumer<Result> logged) {
+        change(0, BARRIER, null, logged);
     }
 
     private void change(Change change) {
@@ -343,9 +351,10 @@ final class CatalogLeader {
             CatalogFact.Builder fact = CatalogFact.newBuilder().setRequest(change.request);
             try {
                 Directory edited = change.edit.apply(state.directory());
+                int step = change.edit.equals(BARRIER) ? 0 : 1;
                 fact.setDirectory(edited.toBuilder()
                         .setVersion(
-                                Math.max(edited.getVersion(), state.directory().getVersion()) + 1));
+                                Math.max(edited.getVersion(), state.directory().getVersion()) + step));
             } catch (Directories.Objection objection) {
                 change.logged.accept(mistakes(List.of(String.valueOf(objection.getMessage()))));
                 continue;

@@ -36,15 +36,15 @@ final class CompressedBlock {
                 .summaryStatistics();
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try {
-            HistoryBlock.newBuilder()
-                    .setFormat(DecisionHistory.FORMAT)
-                    .setDecisions(Compression.deflate(block.toByteArray()))
-                    .setFirst(first())
-                    .setLast(block.cursor())
-                    .setEarliestUs(times.getMin())
-                    .setLatestUs(times.getMax())
-                    .setPackedSteadyUs(steadyUs)
-                    .build()
+            BlockSeals.sealed(HistoryBlock.newBuilder()
+                            .setFormat(DecisionHistory.FORMAT)
+                            .setDecisions(Compression.deflate(block.toByteArray()))
+                            .setFirst(first())
+                            .setLast(block.cursor())
+                            .setEarliestUs(times.getMin())
+                            .setLatestUs(times.getMax())
+                            .setPackedSteadyUs(steadyUs)
+                            .build())
                     .writeDelimitedTo(out);
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -67,6 +68,9 @@ public final class DecisionHistory {
 
     /** Of the files that have been read, so that a search for recent decisions need not read the old ones again. */
     private Map<Long, HistoryBlock> outlines = new ConcurrentHashMap<>();
+
+    /** The files in which a read has met damage. */
+    private final Set<Long> damaged = ConcurrentHashMap.newKeySet();
 
     private final List<EncodedDecision> unwritten = new ArrayList<>();
     private long cursor;
@@ -301,6 +305,11 @@ public final class DecisionHistory {
     /** Puts packed blocks that follow each other, the first of which starts at this number, into a gap as one file. */
     void fill(long first, List<ByteBuffer> blocks) {
         write();
+        Long around = files.floorKey(first);
+        if (around != null && damaged.contains(around)) {
+            // The new file hides the sound blocks that follow the damaged one.
+            onGap.run();
+        }
         if (files.containsKey(first)) {
             delete(first);
         }
@@ -413,6 +422,7 @@ public final class DecisionHistory {
     private void delete(long first) {
         files.remove(first);
         outlines.remove(first);
+        damaged.remove(first);
         disk.delete(Disk.Lane.BULK, name(first), failure -> {
             if (failure != null) {
                 LOG.warn("{} could not be deleted: {}", name(first), failure.toString());
@@ -438,7 +448,14 @@ public final class DecisionHistory {
             for (HistoryBlock block = HistoryBlock.parseDelimitedFrom(in);
                     block != null && block.getFormat() == FORMAT;
                     block = HistoryBlock.parseDelimitedFrom(in)) {
-                blocks.addFirst(block);
+                if (BlockSeals.isSound(block)) {
+                    blocks.addFirst(block);
+                } else if (damaged.add(first)) {
+                    LOG.warn(
+                            "{} is damaged. The other members, if there are any, are asked for what it held.",
+                            name(first));
+                    loop.execute(() -> onGap.run());
+                }
             }
         } catch (IOException e) {
             LOG.debug("{} ends early", name(first), e);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.BlockOutline;
 import org.rouse.coordinator.volumes.Volume;
@@ -34,7 +35,8 @@ public final class TrendSearch {
     /** A page ends early rather than hold many more than these in memory. */
     private static final int MOST_SAMPLES = 1 << 19;
 
-    private static final int MOST_READINGS_OF_A_NAME = 4;
+    /** Each way to read a name as that of a device which has left the site costs a search. */
+    private static final int MOST_FORMER_DEVICES = 32;
 
     private final VolumeStore.Contents<TrendSample> trends;
     private final Subject subject;
@@ -71,9 +73,10 @@ public final class TrendSearch {
         List<Subject> readings = readingsOf(query.getName());
         List<Subject> inSite = readings.stream()
                 .filter(subject -> plan.devices().containsKey(subject.device))
-                .limit(1)
                 .toList();
-        for (Subject subject : inSite.isEmpty() ? readings : inSite) {
+        Stream<Subject> former =
+                readings.stream().filter(subject -> !inSite.contains(subject)).limit(MOST_FORMER_DEVICES);
+        for (Subject subject : Stream.concat(inSite.stream(), former).toList()) {
             TrendPage.Builder page = new TrendSearch(trends, subject, query, until)
                     .page(plan.devices().get(subject.device));
             if (page.getSeriesCount() > 0) {
@@ -94,14 +97,15 @@ public final class TrendSearch {
                         .map(PointSpec::getName)
                         .collect(Collectors.joining(", ", "; the device has ", " and health"));
         return ShardReply.newBuilder()
-                .setNotFound("there is no trend of " + Names.quoted(query.getName()) + " in that time" + hint)
+                .setNotFound("there is no trend of " + Names.quoted(query.getName()) + " in that time"
+                        + (trends.whole() ? "" : ", but some of the building's trends are missing") + hint)
                 .build();
     }
 
     /** A dot or a slash may be part of a device's name, or stand before a point's. */
     private static List<Subject> readingsOf(String name) {
         List<Subject> readings = new ArrayList<>(List.of(new Subject(name, null)));
-        for (int at = name.length() - 2; at > 0 && readings.size() < MOST_READINGS_OF_A_NAME; at--) {
+        for (int at = name.length() - 2; at > 0; at--) {
             if (name.charAt(at) == '.' || name.charAt(at) == '/') {
                 readings.add(new Subject(name.substring(0, at), name.substring(at + 1)));
             }

@@ -27,6 +27,14 @@ final class Coverage {
         return List.copyOf(joined);
     }
 
+    /** Whether they leave out no index below their highest, in whichever epoch. */
+    static boolean isUnbroken(List<LogRange> ranges) {
+        return ranges.stream()
+                .mapToLong(LogRange::getAfter)
+                .allMatch(index -> index == 0
+                        || ranges.stream().anyMatch(range -> range.getAfter() < index && range.getLast() >= index));
+    }
+
     static boolean contains(List<LogRange> joined, List<LogRange> others) {
         return others.stream().allMatch(other -> other.getAfter() == other.getLast() || contains(joined, other));
     }

@@ -14,14 +14,15 @@ import org.rouse.coordinator.proto.VolumeMessage;
 import org.rouse.platform.Loop;
 
 /**
- * Fetches the volumes that hold what this member lacks, and serves other members that do the same. It goes round them until one that is whole
- * has nothing more to give, or none of them has. It runs on the group's loop.
+ * Fetches the volumes that hold what this member lacks, and serves other members that do the same. It asks every one of them, since one that
+ * takes itself for whole may be wrong, and goes round again while any is silent or anything is missing. It runs on the group's loop.
  */
 final class VolumeCopier {
     private static final long FIRST_AFTER_US = 200_000;
     private static final long PATIENCE_US = 2_000_000;
     private static final long STEP_US = 20_000;
     private static final long AGAIN_AFTER_US = 2_000_000;
+    private static final long SETTLED_AGAIN_AFTER_US = 30_000_000;
     private static final int MOST_WAITS = 100;
     /** A member that is behind may be replaying its log, or may have been voted out and stay where it is. */
     private static final int ROUNDS_FOR_THOSE_BEHIND = 10;
@@ -161,6 +162,7 @@ final class VolumeCopier {
         private int waits;
         private boolean mayLack;
         private boolean hasOthers;
+        private boolean hasMetAWholeOne;
 
         Search(long index) {
             this.index = index;
@@ -173,7 +175,8 @@ final class VolumeCopier {
             mayLack = all.isEmpty();
             rounds++;
             waits = 0;
-            proceed();
+            hasMetAWholeOne = false;
+            shelf.reviewRoom(this::proceed);
         }
 
         private void proceed() {
@@ -189,10 +192,18 @@ final class VolumeCopier {
                         hear(member, answer);
                     }
                 });
-            } else if (!mayLack) {
+            } else {
+                endRound();
+            }
+        }
+
+        private void endRound() {
+            boolean isSettled = !mayLack || (hasMetAWholeOne && store.meetsLedger());
+            if (isSettled) {
                 store.copied(hasOthers);
-            } else if (!store.isWhole()) {
-                loop.after(AGAIN_AFTER_US, this::goRound);
+            }
+            if (mayLack || !store.isWhole()) {
+                loop.after(isSettled || store.isWhole() ? SETTLED_AGAIN_AFTER_US : AGAIN_AFTER_US, this::goRound);
             }
         }
 
@@ -216,9 +227,9 @@ final class VolumeCopier {
                 passOn(true);
             } else if (offer.getReached() < index) {
                 passOn(rounds < ROUNDS_FOR_THOSE_BEHIND);
-            } else if (offer.getWhole()) {
-                store.copied(true);
             } else {
+                store.exhausted(offer);
+                hasMetAWholeOne |= offer.getWhole();
                 passOn(false);
             }
         }

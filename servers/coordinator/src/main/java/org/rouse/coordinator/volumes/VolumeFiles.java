@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.LogRange;
+import org.rouse.coordinator.proto.VolumeLedger;
 import org.rouse.coordinator.proto.VolumeOutline;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
@@ -30,6 +31,11 @@ final class VolumeFiles {
     private static final long LEAST_BYTES = 4 << 10;
     /** A volume expires whole, so it spans only a part of the time for which records are kept. */
     private static final int LEAST_VOLUMES_KEPT = 5;
+
+    /** A disk has room again with four times the share, or the bytes, at which it gives records up. */
+    private static final double ROOMY_SHARE = 0.1;
+
+    private static final long ROOMY_BYTES = 4L << 30;
 
     private static final Comparator<Volume> BY_LAST_ENTRY = Comparator.comparing(
             volume -> volume.outline().getRanges(volume.outline().getRangesCount() - 1),
@@ -47,12 +53,15 @@ final class VolumeFiles {
     private final List<Volume> doomed = new ArrayList<>();
     private final List<String> unreadable = new ArrayList<>();
     private final Runnable onDamage;
+    private final Ledger ledger;
     private long serial;
     private boolean merging;
     private long keepUs = Long.MAX_VALUE;
     private long keptFromSteadyUs = Long.MIN_VALUE;
+    private long roomFromSteadyUs = Long.MIN_VALUE;
 
-    VolumeFiles(String group, VolumeFormat<?> format, Loop loop, VolumeHost host, Runnable onDamage) {
+    VolumeFiles(String group, VolumeFormat<?> format, Loop loop, VolumeHost host, Ledger ledger, Runnable onDamage) {
+        this.ledger = ledger;
         this.group = group;
         this.format = format;
         this.loop = loop;
@@ -85,7 +94,7 @@ final class VolumeFiles {
             host.fatal.accept("the data folder cannot be listed: " + failure);
         }
         loop.execute(() -> {
-            volumes.addAll(found);
+            found.forEach(this::enter);
             volumes.sort(BY_LAST_ENTRY);
             unreadable.addAll(torn);
             then.run();
@@ -113,54 +122,73 @@ final class VolumeFiles {
     }
 
     void add(Volume volume) {
-        volumes.add(volume);
+        enter(volume);
         volumes.sort(BY_LAST_ENTRY);
         mergeSoon();
     }
 
-    /** Earlier volumes have expired here or been given up, and are not to be copied back. */
+    private void enter(Volume volume) {
+        volumes.add(volume);
+        ledger.add(volume.outline().getLedger());
+        ledger.record(volume.outline().getRangesList());
+    }
+
+    /** Earlier volumes have expired here, or there is no room for them, and are not to be copied back. */
     long keptFromSteadyUs() {
-        return keptFromSteadyUs;
+        return Math.max(keptFromSteadyUs, roomFromSteadyUs);
     }
 
-    /** Both clocks must agree, since the date may be wrong and the steady clock never runs fast. */
-    void expire(long newKeepUs, long steadyUs) {
+    /** The volumes whose time is over. Both clocks must agree, since the date may be wrong and the steady clock never runs fast. */
+    List<Volume> expired(long newKeepUs, long steadyUs) {
         keepUs = newKeepUs;
-        while (volumes.size() > 1
-                && steadyUs - volumes.get(0).outline().getLastSteadyUs() > keepUs
-                && loop.wallUs() - volumes.get(0).outline().getLatestUs() > keepUs) {
-            dropOldest();
-        }
+        return volumes.stream()
+                .limit(Math.max(0, volumes.size() - 1))
+                .takeWhile(volume -> steadyUs - volume.outline().getLastSteadyUs() > keepUs
+                        && loop.wallUs() - volume.outline().getLatestUs() > keepUs)
+                .toList();
     }
 
-    /** Deletes the oldest tenth. */
-    void giveUpSpace() {
-        for (int left = (volumes.size() + 8) / 10; left > 0; left--) {
-            dropOldest();
+    /** Deletes expired volumes, once a ledger that excuses them is on the disk. */
+    void expire(List<Volume> expired) {
+        keptFromSteadyUs = drop(expired, keptFromSteadyUs);
+    }
+
+    /** Deletes the oldest tenth. False if it had nothing to give up. */
+    boolean giveUpSpace() {
+        List<Volume> oldest = List.copyOf(volumes.subList(0, (volumes.size() + 8) / 10));
+        roomFromSteadyUs = drop(oldest, roomFromSteadyUs);
+        return !oldest.isEmpty();
+    }
+
+    /** Lets what was given up be copied back if the disk has room again, and then runs the task. */
+    void reviewRoom(Runnable then) {
+        if (roomFromSteadyUs == Long.MIN_VALUE) {
+            then.run();
+            return;
+        }
+        read(List.of(), none -> hasRoom(), hasRoom -> {
+            if (Boolean.TRUE.equals(hasRoom)) {
+                roomFromSteadyUs = Long.MIN_VALUE;
+            }
+            then.run();
+        });
+    }
+
+    private boolean hasRoom() {
+        try {
+            Disk.Space space = host.disk.space();
+            return space.freeBytes() > Math.min(ROOMY_BYTES, (long) (ROOMY_SHARE * space.totalBytes()));
+        } catch (IOException failure) {
+            LOG.debug("the free space is not known", failure);
+            return false;
         }
     }
 
     void clear() {
         doomed.addAll(volumes);
         volumes.clear();
+        ledger.clear();
         deleteDoomed();
-    }
-
-    /** Whether a file that could not be opened may be why some entries are missing. One that a crash tore leaves no hole. */
-    boolean hasAHole() {
-        if (unreadable.isEmpty()) {
-            return false;
-        }
-        List<LogRange> held = Coverage.joined(ranges());
-        long reached =
-                held.isEmpty() || format.isIrreplaceable() ? 0 : held.get(0).getAfter();
-        for (LogRange range : held) {
-            if (range.getAfter() > reached) {
-                return true;
-            }
-            reached = range.getLast();
-        }
-        return false;
     }
 
     /** Others have been asked for all that those files can have held. */
@@ -197,10 +225,13 @@ final class VolumeFiles {
         }
     }
 
-    private void dropOldest() {
-        keptFromSteadyUs = Math.max(keptFromSteadyUs, volumes.get(0).outline().getLastSteadyUs() + 1);
-        doomed.add(volumes.remove(0));
+    /** Gives the steady time that follows them all, or the given one if that is later. */
+    private long drop(List<Volume> oldest, long fromSteadyUs) {
+        oldest.stream().filter(volumes::remove).forEach(doomed::add);
         deleteDoomed();
+        return oldest.stream()
+                .mapToLong(volume -> volume.outline().getLastSteadyUs() + 1)
+                .reduce(fromSteadyUs, Math::max);
     }
 
     private void mergeSoon() {
@@ -234,7 +265,8 @@ final class VolumeFiles {
             merged(run, null);
             return;
         }
-        read(run, this::draft, draft -> {
+        VolumeLedger account = ledger.image();
+        read(run, parts -> draft(parts, account), draft -> {
             if (draft == null) {
                 merged(run, null);
             } else {
@@ -243,10 +275,11 @@ final class VolumeFiles {
         });
     }
 
-    private Volume.Draft draft(List<Volume> run) {
+    private Volume.Draft draft(List<Volume> run, VolumeLedger account) {
         List<VolumeOutline> parts = run.stream().map(Volume::outline).toList();
         return Volume.Draft.of(
                 VolumeOutline.newBuilder()
+                        .setLedger(account)
                         .addAllRanges(Coverage.joined(parts.stream().flatMap(part -> part.getRangesList().stream())))
                         .addAllWholeThrough(
                                 Coverage.joined(parts.stream().flatMap(part -> part.getWholeThroughList().stream())))

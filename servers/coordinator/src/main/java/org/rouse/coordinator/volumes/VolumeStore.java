@@ -23,6 +23,9 @@ import org.rouse.platform.Loop;
  * <p>Records wait in memory until the next snapshot, since a replay of the log would give them again. They are on the disk before that snapshot is. A member
  * that starts from another's snapshot has missed some: it is not <em>whole</em> until its {@link VolumeCopier} has fetched them, and says so.
  * Every member derives the same records, so volumes may overlap, and nothing ever has to be taken back.
+ *
+ * <p>Each answer holds the entries that are here against the {@link Ledger}. If no member has the rest, the search for it is <em>settled</em>, so
+ * that nobody waits for this member, but the store is still not whole.
  */
 public final class VolumeStore<T> {
     private static final int MOST_WAITING = 1 << 16;
@@ -31,6 +34,7 @@ public final class VolumeStore<T> {
     private final Loop loop;
     private final VolumeHost host;
     private final Supplier<List<String>> members;
+    private final Ledger ledger = new Ledger();
     private final VolumeFiles shelf;
     private final VolumeCopier copier;
     /** The batches that the disk has yet to confirm. */
@@ -51,11 +55,10 @@ public final class VolumeStore<T> {
     private long keepUs = Long.MAX_VALUE;
     private boolean isShelfRead;
     private boolean isShelfOpen;
-    private boolean hasLostAVolume;
     private int starts;
-    private volatile boolean whole = true;
+    private volatile boolean isSearchSettled = true;
 
-    private record Batch<T>(VolumeOutline outline, List<T> records) {}
+    private record Batch<T>(VolumeOutline outline, List<T> records, List<Volume> expired) {}
 
     /** All that a store has at one moment, oldest first. */
     public record Contents<T>(List<Volume> volumes, List<T> unwritten, boolean whole) {}
@@ -67,21 +70,22 @@ public final class VolumeStore<T> {
         this.loop = loop;
         this.host = host;
         this.members = members;
-        shelf = new VolumeFiles(group, format, loop, host, () -> {
-            hasLostAVolume = true;
-            seekTheRest();
-        });
+        shelf = new VolumeFiles(group, format, loop, host, ledger, this::seekTheRest);
         copier = new VolumeCopier(format.name() + "/" + group, this, shelf, loop, host, members);
         host.background.execute(this::encodeAll);
     }
 
     /** Whether others may have records that this member has yet to copy. Any thread may ask. */
     public boolean isCopying() {
-        return !whole && !members.get().isEmpty();
+        return !isSearchSettled && !members.get().isEmpty();
     }
 
     boolean isWhole() {
-        return whole;
+        return isSearchSettled && meetsLedger();
+    }
+
+    boolean meetsLedger() {
+        return ledger.isMetBy(holdings());
     }
 
     public void keepFor(Duration time) {
@@ -120,6 +124,14 @@ public final class VolumeStore<T> {
         };
     }
 
+    /** The snapshot that the member is about to start from is of this cluster version, in which nobody may have kept records yet. */
+    public void snapshotIsOf(int version, int epoch, long index) {
+        if (version < VolumeHost.FIRST_VERSION) {
+            ledger.excuseThrough(
+                    LogRange.newBuilder().setEpoch(epoch).setLast(index).build());
+        }
+    }
+
     /** The member goes on from a snapshot at this index, or from nothing. The task is run if records from before may be missing here. */
     public void startAt(int epoch, long index, long snapshotSteadyUs, Runnable ifLacking) {
         endBatch();
@@ -132,21 +144,24 @@ public final class VolumeStore<T> {
         boolean isFromOwnDisk = starts == 0 && range.getLast() == 0;
         LogRange start = range.setEpoch(epoch).setAfter(index).setLast(index).build();
         int number = ++starts;
-        whole = false;
+        isSearchSettled = false;
         copier.stop();
         whenOpen(() -> {
             if (number == starts) {
-                whole = index == 0
+                ledger.record(List.of(
+                        start.toBuilder().setAfter(Math.max(0, index - 1)).build()));
+                isSearchSettled = index == 0
                         || (isFromOwnDisk
+                                && meetsLedger()
                                 && shelf.volumes().stream()
                                         .anyMatch(volume -> Coverage.contains(
                                                 volume.outline().getWholeThroughList(), start)));
-                if (index > 0 && shelf.hasAHole()) {
-                    whole = false;
-                    hasLostAVolume = true;
-                }
-                if (!whole) {
+                if (!isSearchSettled) {
                     ifLacking.run();
+                } else if (index > 0
+                        && shelf.volumes().stream()
+                                .noneMatch(volume -> volume.outline().hasLedger())) {
+                    writeBatch();
                 }
                 // Even a member that was whole asks, in case a file has gone since.
                 if (index > 0) {
@@ -169,7 +184,9 @@ public final class VolumeStore<T> {
         if (format.isIrreplaceable()) {
             throw new IllegalStateException("the " + format.name() + " is never given up");
         }
-        shelf.giveUpSpace();
+        if (shelf.giveUpSpace() && isSearchSettled) {
+            copier.start(range.getLast());
+        }
     }
 
     /** Does the work in the background, and answers on the loop: with null if it met damage or an internal error, and is worth asking for again. */
@@ -178,7 +195,7 @@ public final class VolumeStore<T> {
             List<T> unwritten = new ArrayList<>();
             writing.forEach(batch -> unwritten.addAll(batch.records));
             unwritten.addAll(waiting);
-            boolean isAll = whole && !hasLostAVolume;
+            boolean isAll = isWhole();
             shelf.read(shelf.volumes(), volumes -> work.apply(new Contents<>(volumes, unwritten, isAll)), answer);
         });
     }
@@ -198,31 +215,40 @@ public final class VolumeStore<T> {
         }
         return VolumeMessage.Offer.newBuilder()
                 .setWriting(hasMore || !isShelfOpen)
-                .setWhole(whole)
+                .setWhole(isWhole())
+                .setLedger(ledger.image())
                 .setReached(range.getLast())
                 .build();
     }
 
+    /** Another member has nothing more to give. */
+    void exhausted(VolumeMessage.Offer offer) {
+        if (offer.hasLedger()) {
+            ledger.add(offer.getLedger());
+        } else if (offer.getWhole()) {
+            ledger.excuseBeforeOldest();
+        }
+    }
+
     /** Nobody has more to give. */
     void copied(boolean fromOthers) {
-        if (!whole) {
-            whole = true;
-            // Even an empty batch, so that the next life of this node knows that it is whole.
+        if (!isSearchSettled) {
+            isSearchSettled = true;
+            // Even an empty batch, so that the next life of this node knows how it stands.
             writeBatch();
         }
-        if (fromOthers) {
-            hasLostAVolume = false;
+        if (fromOthers && meetsLedger()) {
             shelf.deleteUnreadable();
         }
     }
 
     /** Another member has shown something that this one lacks. */
     void lacks() {
-        whole = false;
+        isSearchSettled = false;
     }
 
     private void seekTheRest() {
-        whole = false;
+        lacks();
         copier.start(range.getLast());
     }
 
@@ -246,14 +272,18 @@ public final class VolumeStore<T> {
     }
 
     private void writeBatch() {
+        List<Volume> expired = shelf.expired(keepUs, steadyUs);
+        expired.forEach(volume -> volume.outline().getRangesList().forEach(ledger::excuseThrough));
+        ledger.record(List.of(range.build()));
         VolumeOutline.Builder outline = VolumeOutline.newBuilder()
+                .setLedger(ledger.image())
                 .addRanges(range.build())
                 .setFirstSteadyUs(firstSteadyUs)
                 .setLastSteadyUs(steadyUs);
-        if (whole) {
+        if (isWhole()) {
             outline.addWholeThrough(range.clone().clearAfter());
         }
-        Batch<T> batch = new Batch<>(outline.build(), waiting);
+        Batch<T> batch = new Batch<>(outline.build(), waiting, expired);
         waiting = new ArrayList<>();
         settled = 0;
         range.setAfter(range.getLast());
@@ -269,6 +299,11 @@ public final class VolumeStore<T> {
                 isShelfRead = true;
                 shelf.open(() -> {
                     isShelfOpen = true;
+                    if (shelf.volumes().stream()
+                            .map(Volume::outline)
+                            .anyMatch(outline -> !outline.hasLedger() && outline.getWholeThroughCount() > 0)) {
+                        ledger.excuseBeforeOldest();
+                    }
                     awaitingShelf.forEach(Runnable::run);
                     awaitingShelf.clear();
                 });
@@ -288,9 +323,9 @@ public final class VolumeStore<T> {
             return;
         }
         loop.execute(() -> {
-            writing.remove();
+            Batch<T> batch = writing.remove();
             if (failure == null) {
-                shelf.expire(keepUs, steadyUs);
+                shelf.expire(batch.expired);
                 shelf.add(volume);
             } else {
                 seekTheRest();

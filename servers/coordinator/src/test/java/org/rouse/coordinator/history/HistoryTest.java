@@ -2,8 +2,12 @@ package org.rouse.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +16,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.peers.GuardedTransport;
+import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
@@ -43,6 +50,41 @@ class HistoryTest {
                         .boxed()
                         .toList());
         assertThat(missed).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noWrongBitInAFileHidesADecisionInSilence(boolean isOfAnEarlierRelease) throws IOException {
+        DecisionHistory writer = open(100);
+        for (int first = 1; first <= 9; first += 3) {
+            add(writer, first, first + 2L);
+            writer.write();
+        }
+        clock.advance(100_000);
+        String file = disk.list().get(0);
+        ByteArrayOutputStream sound = new ByteArrayOutputStream();
+        for (ByteArrayInputStream in = new ByteArrayInputStream(disk.read(file)); in.available() > 0; ) {
+            HistoryBlock.Builder block = HistoryBlock.parseDelimitedFrom(in).toBuilder();
+            (isOfAnEarlierRelease ? block.clearCrc() : block).build().writeDelimitedTo(sound);
+        }
+        for (int bit = -1; bit < 8 * sound.size(); bit++) {
+            byte[] bytes = sound.toByteArray();
+            if (bit >= 0) {
+                bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+            }
+            disk.list().forEach(old -> disk.delete(Disk.Lane.BULK, old, failure -> {}));
+            disk.append(Disk.Lane.BULK, file, List.of(ByteBuffer.wrap(bytes)), failure -> {});
+            clock.advance(100_000);
+            DecisionHistory reader = open(100);
+            add(reader, 10, 10);
+            reader.write();
+            missed = 0;
+            List<Long> found = recall(reader, Recall.newBuilder().setSinceUs(2).setUntilUs(8));
+            if (bit < 0 || missed == 0) {
+                assertThat(found).as("with bit %d flipped", bit).containsExactly(8L, 7L, 6L, 5L, 4L, 3L, 2L);
+            }
+            clock.advance(100_000);
+        }
     }
 
     @Test

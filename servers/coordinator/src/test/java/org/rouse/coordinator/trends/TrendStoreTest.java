@@ -103,6 +103,25 @@ class TrendStoreTest {
         assertThat(lone.disk.usedBytes()).isLessThan(4L * samples);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SAT.PV", "B1.AHU01.SAT.PV", "B1/AHU01/SAT/PV", "a.b/c.d/e.f/g.h"})
+    void aPointIsFoundHoweverManyDotsAndSlashesItsNameHas(String point) {
+        lone.apply(List.of(TrendSample.of(
+                TrendSample.Role.SENSOR.series("b1/ahu", point),
+                START_US / TICK_US,
+                TrendSample.Kind.VALUE,
+                Protos.data(Value.of(18)),
+                0)));
+        TrendQuery query = TrendQuery.newBuilder()
+                .setName("b1/ahu." + point)
+                .setSinceUs(START_US)
+                .build();
+        TrendPage page = lone.read(
+                        trends -> TrendSearch.answer(trends, query, new ShardState().plan(), Long.MAX_VALUE / 2))
+                .getTrend();
+        assertThat(page.getSeriesList()).extracting(TrendPage.Series::getPoint).containsExactly(point);
+    }
+
     private List<TrendRow> rows(long since, long until, long everyMs) {
         List<TrendRow> rows = new ArrayList<>();
         TrendQuery.Builder query = TrendQuery.newBuilder()
