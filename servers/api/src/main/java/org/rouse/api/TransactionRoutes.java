@@ -7,6 +7,7 @@ import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -89,12 +90,15 @@ final class TransactionRoutes {
                         throw Buildings.mayLackSome(coordinator);
                     }
                     SortedMap<String, ShardReply> counted = new TreeMap<>(replies);
-                    if (replies.values().stream().anyMatch(ShardReply::hasAnswer)) {
-                        counted.entrySet()
-                                .removeIf(reply ->
-                                        reply.getValue().hasUnavailable() && coordinator.isOutOfReach(reply.getKey()));
-                    }
-                    answerFromAny(call, key, counted);
+                    boolean isFound = replies.values().stream().anyMatch(ShardReply::hasAnswer);
+                    List<String> missing = counted.entrySet().stream()
+                            .filter(reply -> isFound
+                                    && reply.getValue().hasUnavailable()
+                                    && coordinator.isOutOfReach(reply.getKey()))
+                            .map(Map.Entry::getKey)
+                            .toList();
+                    missing.forEach(counted::remove);
+                    answerFromAny(call, key, counted, missing);
                 });
     }
 
@@ -205,7 +209,8 @@ final class TransactionRoutes {
         }
     }
 
-    private static void answerFromAny(Call call, String key, SortedMap<String, ShardReply> replies) {
+    private static void answerFromAny(
+            Call call, String key, SortedMap<String, ShardReply> replies, List<String> missing) {
         replies.values().removeIf(ShardReply::hasNotFound);
         if (replies.isEmpty()) {
             throw new Rejection(
@@ -221,15 +226,25 @@ final class TransactionRoutes {
         if (replies.size() > 1) {
             throw new Rejection(Kind.CONFLICT, "the key was used in " + replies.keySet() + "; name the building");
         }
-        replies.forEach((building, reply) -> answer(call, building, reply));
+        replies.forEach((building, reply) -> answer(call, building, reply, missing));
     }
 
     private static void answer(Call call, String building, ShardReply reply) {
+        answer(call, building, reply, List.of());
+    }
+
+    /** {@code missing} names the buildings that could not be asked, where the key may have another answer. */
+    private static void answer(Call call, String building, ShardReply reply, List<String> missing) {
         if (!reply.hasAnswer()) {
             throw Rejection.of(reply);
         }
         boolean running = reply.getAnswer().getDecision().getOutcome() == Outcome.UNDECIDED;
-        call.reply(running ? 202 : 200, json -> Views.answer(json, building, reply.getAnswer()));
+        call.reply(running ? 202 : 200, json -> {
+            Views.answer(json, building, reply.getAnswer());
+            if (!missing.isEmpty()) {
+                JsonWriter.strings(json, "missing", missing);
+            }
+        });
     }
 
     private static String key(RequestFields fields) {

@@ -1018,7 +1018,7 @@ components:
       properties:
         series: {type: array, items: {$ref: "#/components/schemas/TrendSeries"}}
         next: {type: string, format: date-time, nullable: true, description: The next page's since.}
-        incomplete: {type: boolean, description: The building's leader has yet to copy some of its trends from the other members.}
+        incomplete: {type: boolean, description: The building's leader lacks some of its trends. It copies them if another member has them.}
         time_zone: {type: string}
     TrendSeries:
       type: object
@@ -1145,6 +1145,7 @@ components:
         key: {type: string}
         by: {type: string, description: The name of the token that first sent the key.}
         why: {type: string, description: The reason that came with the key.}
+        missing: {type: array, items: {type: string}, description: "Only of a look-up: the buildings that are out of reach, where the key may have another answer."}
         rule: {type: string, description: A firing has this in place of a key.}
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         building: {type: string}

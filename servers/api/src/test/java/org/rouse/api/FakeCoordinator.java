@@ -55,6 +55,7 @@ final class FakeCoordinator implements Coordinator {
             "operator-secret", new TokenGrant("doors", TokenGrant.Role.OPERATOR, false),
             "viewer-secret", new TokenGrant("wall", TokenGrant.Role.VIEWER, false)));
     volatile List<String> buildings = List.of("b1", "b2");
+    volatile List<String> outOfReach = List.of();
     volatile List<String> formerBuildings = List.of();
     volatile BooleanSupplier awaited = () -> true;
     volatile boolean cutOff;
@@ -280,7 +281,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public boolean isOutOfReach(String building) {
-        return false;
+        return outOfReach.contains(building);
     }
 
     @Override

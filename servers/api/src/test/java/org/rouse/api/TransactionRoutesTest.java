@@ -203,6 +203,18 @@ class TransactionRoutesTest extends ApiFixture {
     }
 
     @Test
+    void aLookUpNamesTheBuildingsThatAreOutOfReach() throws Exception {
+        cluster.outOfReach = List.of("b2");
+        ShardReply.Builder cutOff = ShardReply.newBuilder().setUnavailable("its line is down");
+        assertThat(lookUp(ShardReply.newBuilder().setAnswer(Answer.getDefaultInstance()), cutOff)
+                        .body())
+                .contains("\"building\":\"b1\"", "\"missing\":[\"b2\"]");
+        assertThat(lookUp(ShardReply.newBuilder().setNotFound("no such key"), cutOff)
+                        .statusCode())
+                .isEqualTo(503);
+    }
+
+    @Test
     void aLookUpFindsTheKeyOfABuildingThatHasBeenRenamed() throws Exception {
         cluster.buildings = List.of("b1");
         cluster.formerBuildings = List.of("b2");

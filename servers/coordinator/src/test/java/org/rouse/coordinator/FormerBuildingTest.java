@@ -13,6 +13,7 @@ import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Decision;
@@ -68,10 +69,19 @@ class FormerBuildingTest {
     }
 
     @Test
-    void aFormerBuildingWithNoAlarmsOrKeysIsInNoBackup() {
+    void aFormerBuildingWithNoAlarmsOrKeysIsRestoredToAShardOfItsOwnForItsAudit() {
+        site.restore(1, site.backUp(1));
+        List.of("b1", "east").forEach(building -> site.resume(1, building));
+        List<AuditRecord> earlier = site.audit(1, "east");
         site.apply(1, Sites.of(1, ""));
+        List<BackupPiece> backup = site.backUp(1);
+        assertThat(checked(backup).getFormerBuildingsList()).hasSize(1);
 
-        assertThat(checked(site.backUp(1)).getFormerBuildingsList()).isEmpty();
+        site.cluster.startAgainFrom(TestCluster.ADMIN_SECRET);
+        site.restore(1, backup);
+        site.waitS(5);
+
+        assertThat(site.audit(1, "east")).isNotEmpty().containsAll(earlier);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts empty in a stream of outcomes
  * @param by of a key: the name of the token that first sent it
  * @param why of a key: the reason that came with it
+ * @param missing of a look-up: the buildings that are out of reach, where the key may have another answer
  */
 public record Answer(
         String outcome,
@@ -37,7 +38,8 @@ public record Answer(
         List<Op> ops,
         List<Part> parts,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String by,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String why) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String why,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missing) {
 
     public boolean committed() {
         return outcome.equals("committed");

@@ -98,7 +98,9 @@ public final class Backups {
                         List<String> former = coordinator.formerBuildings().stream()
                                 .filter(building -> !images.containsKey(building))
                                 .toList();
-                        return ShardBroadcast.all(former, building -> remainsOf(building, pages));
+                        return ShardBroadcast.all(
+                                former,
+                                building -> remainsOf(building, chosen.get() >= VolumeHost.FIRST_VERSION, pages));
                     })
                     .thenCompose(former -> chosen.get() < VolumeHost.FIRST_VERSION
                             ? CompletableFuture.completedFuture(former)
@@ -114,9 +116,9 @@ public final class Backups {
         });
     }
 
-    /** Of a building that has left the site. Empty if it has nothing to keep, or only a part of another backup. */
+    /** Of a building that has left the site. Empty if it has nothing to keep, or only a part of another backup. Its audit too needs a shard to go back to. */
     private CompletableFuture<Optional<BuildingImage>> remainsOf(
-            String building, Function<StorePage, CompletableFuture<Void>> pages) {
+            String building, boolean hasAudit, Function<StorePage, CompletableFuture<Void>> pages) {
         CompletableFuture<Optional<BuildingImage>> nothing = CompletableFuture.completedFuture(Optional.empty());
         return ShardBroadcast.order(coordinator, building, Mend.newBuilder().setImage(true))
                 .thenApply(Optional::of)
@@ -126,7 +128,8 @@ public final class Backups {
                 .thenCompose(saved -> saved.isEmpty()
                         ? nothing
                         : page(saved.get(), 0)
-                                .thenCompose(first -> first.getAnswersCount() + first.getParcelsCount() == 0
+                                .thenCompose(first -> !hasAudit
+                                                && first.getAnswersCount() + first.getParcelsCount() == 0
                                                 && !hasRemains(
                                                         saved.get().getImage().getOversight())
                                         ? nothing

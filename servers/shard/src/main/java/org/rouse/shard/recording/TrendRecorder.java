@@ -261,8 +261,10 @@ final class TrendRecorder {
             Optional<ValueData> before = formerValues.getOrDefault(series, Optional.empty());
             formerValues.remove(series);
             if (Role.of(series) == Role.SENSOR && !value.equals(before)) {
-                add(series, nowTick, Kind.REMINDER, null);
-                value.ifPresent(known -> add(series, nowTick, Kind.REMINDER, known));
+                // A pause's gap begins with the next tick, and a backup may be loaded in this one.
+                long tick = state.epoch().pause() == null ? nowTick : nowTick + 1;
+                add(series, tick, Kind.REMINDER, null);
+                value.ifPresent(known -> add(series, tick, Kind.REMINDER, known));
             } else if (!value.equals(before)) {
                 add(series, nowTick, Kind.VALUE, value.orElse(null));
             }

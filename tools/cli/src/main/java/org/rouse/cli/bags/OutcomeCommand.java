@@ -32,6 +32,10 @@ public final class OutcomeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Answer answer = cluster.client().lookUp(key, building);
         output.result(answer, () -> Answers.inFull(answer));
+        if (!answer.missing().isEmpty()) {
+            output.progress("The key may have another answer in " + String.join(", ", answer.missing())
+                    + ", which could not be asked.");
+        }
         return answer.committed() ? Exit.FINE : Exit.FAILED;
     }
 }

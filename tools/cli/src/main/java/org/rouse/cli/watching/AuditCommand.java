@@ -92,8 +92,9 @@ public final class AuditCommand implements Callable<Integer> {
             output.progress("There may be more before these. Take them with --until, a higher --limit, or --csv.");
         }
         if (!missing.isEmpty()) {
-            output.progress("This may not be all of " + String.join(", ", missing)
-                    + ": a site is out of reach, or a leader has yet to copy its share. Ask again later.");
+            output.progress(
+                    "This may not be all of " + String.join(", ", missing)
+                            + ": a site is out of reach, a leader has yet to copy its share, or a file is lost. Ask again later.");
         }
         return missing.isEmpty() && !(isCut && csv) ? Exit.FINE : Exit.FAILED;
     }

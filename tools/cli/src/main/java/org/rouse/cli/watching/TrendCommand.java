@@ -107,7 +107,7 @@ public final class TrendCommand implements Callable<Integer> {
         }
         if (incomplete) {
             output.progress(
-                    "This may not be all: the building's leader has yet to copy some of its trends. Ask again later.");
+                    "This may not be all: the building's leader has yet to copy some of its trends, or they are lost. Ask again later.");
         }
         return incomplete ? Exit.FAILED : Exit.FINE;
     }

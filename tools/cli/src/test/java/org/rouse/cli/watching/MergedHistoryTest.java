@@ -70,6 +70,7 @@ class MergedHistoryTest {
                 List.of(),
                 List.of(),
                 null,
-                null);
+                null,
+                List.of());
     }
 }
