@@ -9,3 +9,5 @@
 **Tried.** A draft let no line hold whose device had yet to join, and knew such a device by its having had one gap. It failed, because gap counts differ between replicas.
 
 **Not tried.** Mark the time before a first reading in the logged step. Or name the other device as unheard too, which leaves the alarm. Dropping the doubt wherever the other line was unobserved is not safe: it would hide a real miss after a power cut of both devices.
+
+`OpenSeedsTest` plays more seeds. Seed 61400947 has the same shape. In 61400612 the other line takes a tuple of another building.

@@ -51,6 +51,22 @@ class MissedTest {
         assertThat(purging.outcomes("purge")).containsExactly(Outcome.ABORTED);
     }
 
+    /** A new leader's clock may be behind the last one's, which dates a reading as a greater age does. */
+    @Test
+    void aServedMatchIsNotMissedThoughANewLeaderDatesItsEndBeforeItsBeginning() {
+        TestCampus campus = new TestCampus(SMOKE.replace("a/fan", "b/store"));
+        campus.pass(10_000);
+        campus.gateway("a").send("a/co2", sample(1, 11, 0));
+        campus.pass(1_000);
+        campus.log("b").electAFollower();
+        campus.log("a").electAFollower();
+        campus.pass(2_000);
+        campus.gateway("a").send("a/co2", sample(2, 0, 5_000));
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(NO_REASON);
+    }
+
     @Test
     void aMatchThatIsOverWhenItsSamplesArriveIsMissedWithAnAlarmThatOutlivesTheLeader() {
         TestCampus campus = new TestCampus(SMOKE);

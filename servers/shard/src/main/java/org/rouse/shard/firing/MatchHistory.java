@@ -104,7 +104,9 @@ final class MatchHistory {
                 && !mark.getEndedInPause()
                 && current != null
                 && (isOlder || commitIn(current) == null)) {
-            boolean isDated = mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
+            // One bag's changes come in their true order, so all that are still to come follow the commit's reading.
+            boolean goesByOrder = timeline.isOnOneBag && past.getLinesCount() == 0;
+            boolean isDated = !goesByOrder && mark.getFiredSteadyUs() != 0 && current.contains(mark.getFiredSteadyUs());
             long atUs = isDated ? mark.getFiredSteadyUs() : timeline.newestStepUs(current, track -> true);
             served(mark.toBuilder().setFiredSteadyUs(atUs).build());
         }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.site.SiteFiles;
 
@@ -88,6 +89,7 @@ class HiddenMatchesTest {
     }
 
     @Test
+    @KnownBug(name = "rooms-wrong-record", failsWith = "the room had no match that went without a commit")
     void aLateAlternativeThatOnlyProlongedAServedMatchIsNotCalledMissedAfterAnOutage() {
         Played played = room("; " + EITHER)
                 .sample(12_000, "a/y", 2, "")
@@ -97,6 +99,9 @@ class HiddenMatchesTest {
                 .fault("at: 38s, do: kill, target: coordinators, for: 36s")
                 .sample(42_000, "a/y", 2, "")
                 .sample(48_000, "a/x", 0, "")
+                .fault("at: 50s, do: jam, target: device a/y, for: 25s")
+                .sample(54_000, "a/x", 1, "")
+                .sample(60_000, "a/x", 0, "")
                 .sample(66_000, "a/y", 0, "")
                 .play(100);
 

@@ -2,26 +2,78 @@ package org.rouse.simulation.soak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 
-/** The soak's seeds that have failed a check, and are not yet cut down to scenarios. */
+/**
+ * The soak's seeds that have failed a check, and are not yet cut down to scenarios. A change of timing can hide a bug from one seed, so
+ * a test plays its bug's seeds in turn until one fails.
+ */
 class OpenSeedsTest {
+    private static final LongFunction<Soak.Verdict> ORDINARY = seed -> Soak.run(seed, null);
+    private static final LongFunction<Soak.Verdict> ROUGH = seed -> Soak.runRough(seed, null);
+
     @Test
     void aMatchAfterASensorsWipeHasAnAttempt() {
-        assertThat(failuresOf(10_113_032)).isEmpty();
+        assertAllHold(ORDINARY, 10_113_032);
     }
 
     @Test
     void aMatchAfterABriefPowerCutHasAnAttempt() {
-        assertThat(failuresOf(10_110_975)).isEmpty();
+        assertAllHold(ORDINARY, 10_110_975);
     }
 
-    private static List<String> failuresOf(long seed) {
-        List<String> failures = new ArrayList<>();
-        Sweep.run(seed, 1, 1, verdict -> verdict.failures()
-                .forEach(failure -> failures.add("seed " + seed + ": " + failure)));
-        return failures;
+    @Test
+    @KnownBug(name = "first-join-raises-a-false-doubt", failsWith = "honest-doubt")
+    void aFirstJoinRaisesNoDoubt() {
+        assertAllHold(ORDINARY, 61_400_947, 61_400_612, 10_101_802, 10_102_133);
+    }
+
+    @Test
+    @KnownBug(name = "timed-match-around-a-pause-has-no-record", failsWith = "no attempt on record")
+    void aTimedMatchAroundAPauseHasAnAttempt() {
+        assertAllHold(seed -> Soak.runRoom(seed, null), 71_000_890, 71_001_410, 71_002_787);
+    }
+
+    @Test
+    @KnownBug(name = "held-back", failsWith = "still waited for its breaker")
+    void noRuleWaitsForItsBreakerLongAfterTheLastFault() {
+        assertAllHold(ORDINARY, 10_112_029, 10_403_127, 61_400_909, 61_400_957, 10_113_951, 10_108_042);
+    }
+
+    @Test
+    @KnownBug(name = "slow-recovery", failsWith = "slow-recovery")
+    void aLastingMatchInARoughCellIsServedWithinThirtySeconds() {
+        assertAllHold(
+                ROUGH,
+                10_500_061,
+                10_500_190,
+                10_500_089,
+                10_500_193,
+                10_500_169,
+                61_400_001,
+                61_401_190,
+                10_500_065,
+                61_500_014);
+    }
+
+    @Test
+    @KnownBug(name = "rough-seeds", failsWith = "the time limits of seed")
+    void noBagOrRuleOfARoughCellStaysStuckAndEachCommandIsShownInTime() {
+        for (long seed : new long[] {10_500_015, 61_500_054, 61_500_019, 10_500_111}) {
+            assertThat(ROUGH.apply(seed).failures())
+                    .allMatch(failure -> failure.matches("(?s)(no-bag-blocked|slow-recovery|starved|shown-in-time):.*"))
+                    .as("the time limits of seed %d", seed)
+                    .isEmpty();
+        }
+    }
+
+    private static void assertAllHold(LongFunction<Soak.Verdict> player, long... seeds) {
+        for (long seed : seeds) {
+            assertThat(player.apply(seed).failures())
+                    .as("the failures of seed %d", seed)
+                    .isEmpty();
+        }
     }
 }
