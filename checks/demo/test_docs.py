@@ -204,6 +204,7 @@ class WithoutAClusterTest(unittest.TestCase):
     def test_the_known_issues_are_those_whose_tests_are_expected_to_fail(self):
         sources = [source for source in ROOT.glob("*/*/src/test/**/*.java") if "known-bugs" not in source.parts]
         expected = {name for source in sources for name in re.findall(r'@KnownBug\(\s*name = "([^"]+)"', source.read_text())}
+        expected |= set(re.findall(r"^[\w-]+", (ROOT / "checks/bugs/open.txt").read_text(), re.M))
         listed = re.findall(r"^\| \[([\w.-]+)]", (ROOT / "docs/reference/known-issues.md").read_text(), re.M)
         self.assertCountEqual(listed, expected)
 
