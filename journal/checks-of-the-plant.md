@@ -36,7 +36,9 @@ With the first fixes in, seeds 1 to 5,000 found four more bugs. `PlantSeedsTest`
 | Of several events that were reported late, only the first was superseded. | 6 of 1,000 seeds |
 | A stage's put beneath its own timed hold passed a hold that came after the commit. | Seed 798 |
 | [A shorter hold brought a breach forward.](bug-replaced-hold-cuts-protection-short.md) | Seed 1261 |
-| A token that returned beside a reading which was reported late undid a `safety` put. | Seeds 2094 and 2613 |
+| [A token that returned beside a late reading undid a `safety` put.](bug-late-reading-and-returned-token.md) | 4 seeds |
+
+Seed 2633 still fails `shown-in-time`, as in [applied-shown-late](bug-applied-shown-late.md): on a link with 20% loss, a part showed as applied 6.7 s after its device had acted at the end of a jam.
 
 ## False alarms
 

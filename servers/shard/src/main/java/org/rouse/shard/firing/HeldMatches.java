@@ -71,6 +71,7 @@ final class HeldMatches {
     private @Nullable Wait wait;
     private boolean wasHeld;
     private boolean isOvertaken;
+    private long servedUs = Long.MIN_VALUE;
 
     /** Whether a firing has committed since the wait was last logged. */
     private boolean isDraining;
@@ -144,6 +145,19 @@ final class HeldMatches {
             wait = new Wait(Math.min(sinceUs, context.steadyUs()), match.events());
             // The news of the match may have come late.
             commanded.forEach(this::isOvertakenAt);
+        }
+    }
+
+    /** A late reading may show a match that lost its token before anybody knew of it. The rule has waited since then all the same. */
+    void recall(MatchTimeline timeline, List<String> tokenBags) {
+        for (Match match : besideTokens.isEmpty() ? List.<Match>of() : timeline.matches()) {
+            if (match.beginUs() > servedUs
+                    && (wait == null || (wait.events.isEmpty() && match.beginUs() < wait.sinceUs))
+                    && timeline.lostOnlyItsTokens(match, tokenBags)) {
+                wait = null;
+                awaitsACommit(match, timeline.beganUs(match));
+                return;
+            }
         }
     }
 
@@ -235,6 +249,7 @@ final class HeldMatches {
 
     /** The foremost match has had its commit. Tuples that were queued behind it go on waiting. */
     void served() {
+        servedUs = context.steadyUs();
         wait = null;
         wasHeld = false;
         isDraining = true;

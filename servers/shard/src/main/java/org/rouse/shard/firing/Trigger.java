@@ -177,6 +177,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
                 changed, isDated ? changedUs : null, inputs.view(inputs.gone), inputs.awaited(), solution);
         DerivedMatches derived = matches != null ? matches : begin(sight);
         derived.observe(sight);
+        held.recall(derived.timeline, taken);
         follow(derived, solution);
         derived.conclude();
         clockTurned = false;

@@ -18,6 +18,34 @@ class PlantSeedsTest {
     Path folder;
 
     @ParameterizedTest
+    @CsvSource({
+        "a/notes, 7s, 1",
+        "b/notes, 7s, 1",
+        "a/notes, 40s, 1",
+        "b/notes, 40s, 1",
+        "a/notes, 40s, 0",
+        "b/notes, 7s, 0"
+    })
+    void aTokenThatReturnsBesideAReadingThatWasReportedLateMakesNoNewerMatch(String bag, String jam, int between) {
+        Played played = new Stage(folder)
+                .device("a/hob", "sensor", "0")
+                .actuators("a/gas")
+                .rules(lines("bag " + bag + " holds ('token')"))
+                .rules(lines(
+                        "rule cook; when; rd a/hob ('v', 1); get " + bag + " ('token'); do; put a/gas ('v', 1); end"))
+                .fault("at: 3s, do: jam, target: device a/hob, for: " + jam)
+                .sample(5_000, "a/hob", 1, "")
+                .request(8_000, "borrow", COMFORT, lines("get " + bag + " ('token')"))
+                .request(30_000, "shut", SAFETY, lines("put a/gas ('v', 0)"))
+                .request(40_000, "return", COMFORT, lines("put " + bag + " ('token')"))
+                .sample(33_000, "a/hob", between, "")
+                .sample(36_000, "a/hob", 1, "")
+                .play(120);
+
+        assertThat(played.commits("cook")).hasSize(between == 0 ? 1 : 0);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3s, false", "45s, true", "70s, true"})
     void aTimedHoldThatKeepsAnInterlockIsReplacedOnlyByOneThatEndsNoSooner(String time, boolean commits) {
         Played played = new Stage(folder)
