@@ -142,7 +142,9 @@ final class HeldMatches {
     /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */
     void awaitsACommit(Match match, long sinceUs) {
         if (wait == null || !wait.events.equals(match.events())) {
-            wait = new Wait(Math.min(sinceUs, context.steadyUs()), match.events());
+            // A safety commit may itself take the foremost event. Those behind it are older than that commit.
+            long latestUs = wait != null && isOvertaken ? wait.sinceUs : context.steadyUs();
+            wait = new Wait(Math.min(sinceUs, latestUs), match.events());
             // The news of the match may have come late.
             commanded.forEach(this::isOvertakenAt);
         }

@@ -6,6 +6,7 @@ import static org.rouse.rules.Priority.SAFETY;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,26 @@ import org.rouse.record.DeviceLine;
 class PlantSeedsTest {
     @TempDir
     Path folder;
+
+    @Test
+    void anEventThatWaitedBehindTheOneWhichASafetyRuleTakesDoesNotUndoThatRule() {
+        Played played = new Stage(folder)
+                .eventLasting("a/button", 120)
+                .device("a/leak", "sensor", "0")
+                .actuators("a/gas", "a/fan")
+                .rules(lines("rule cook; when; get a/button ('v', _); do; put a/fan ('v', 1); put a/gas ('v', 1); end"))
+                .rules(
+                        lines(
+                                "rule shut; priority safety; when; get a/button ('v', 1); rd a/leak ('v', 1); do; put a/gas ('v', 0); end"))
+                .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
+                .sample(5_000, "a/button", 1, "")
+                .sample(10_000, "a/button", 2, "")
+                .sample(20_000, "a/leak", 1, "")
+                .fault("when: decided shut, after: 1s, do: kill, target: leader a, for: 5s")
+                .play(90);
+
+        assertThat(played.moves("a/gas")).containsExactly(0L);
+    }
 
     @ParameterizedTest
     @CsvSource({
