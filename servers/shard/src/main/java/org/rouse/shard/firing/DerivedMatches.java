@@ -56,7 +56,7 @@ final class DerivedMatches {
         history = new MatchHistory(trigger.context, watermarks, trigger.id, trigger.rule, past, sight, startUs);
         timeline = history.timeline;
         this.trigger = trigger;
-        timedTuples = trigger.dwellUs() > 0 && !trigger.taken.isEmpty() ? new TimedTuples() : null;
+        timedTuples = trigger.dwellUs() > 0 && !trigger.taken.isEmpty() ? new TimedTuples(trigger.rule) : null;
         skippedTimes = new SkippedTimes(trigger, history);
         ambiguousMatches = new AmbiguousMatches(timeline);
         inquiries = new WatermarkQueries(

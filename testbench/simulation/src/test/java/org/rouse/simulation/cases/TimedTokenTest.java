@@ -1,0 +1,42 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.rules.Priority.NORMAL;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A rule with {@code when for 10s} matches from 1 s on. Until 8 s, a client keeps replacing the tuple that it would take. */
+class TimedTokenTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "rd a/open (1); | put a/done (1) | ?n | 10",
+                "rd a/open (1); | put a/done (1) | ?n + 1 | 10",
+                "rd a/open (1); | put a/done (?n) | ?n | 10",
+                "rd a/open (1); | put a/done (?n); put a/count (?n + 1) | ?n + 1 | 10",
+                "rd a/open (1); | put a/done (?n) | ?n + 1 | 17",
+                "'' | put a/done (1) | ?n | 17"
+            })
+    void aTokenOrCounterThatOneCommitTakesAndPutsBackKeepsTheTimerButARewrittenRequestDoesNot(
+            String beside, String actions, String putBack, int seconds) {
+        Stage stage = new Stage(folder)
+                .actuators("a/lamp")
+                .rules("bag a/count\nbag a/done\nbag a/open")
+                .rules(lines("rule act; priority safety; when for 10s; " + beside + " get a/count (?n); do; " + actions
+                        + "; end"))
+                .request(1_000, "begin", NORMAL, lines("put a/open (1); put a/count (0)"));
+        for (int atMs = 4_000; atMs <= 8_000; atMs += 2_000) {
+            stage.request(atMs, "k" + atMs, NORMAL, lines("get a/count (?n); put a/count (" + putBack + ")"));
+        }
+
+        assertThat(stage.play(25).commits("act").get(0).decidedUs() / 1_000_000).isEqualTo(1 + seconds);
+    }
+}
