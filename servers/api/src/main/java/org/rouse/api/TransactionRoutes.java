@@ -77,6 +77,7 @@ final class TransactionRoutes {
         });
     }
 
+    @SuppressWarnings("JdkObsolete")
     void lookUp(Call call) {
         RequestFields query = call.query(List.of("key", "building"));
         String key = key(query);

@@ -53,6 +53,7 @@ final class CatalogLeader {
     private static final long BUSY_TICK_US = 10_000;
 
     /** The edit of an entry that only proves who leads. */
+    @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
     private static final UnaryOperator<Directory> BARRIER = directory -> directory;
 
     final CatalogErrors errors;
