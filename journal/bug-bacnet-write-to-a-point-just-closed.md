@@ -11,3 +11,6 @@
 **Cost.** One more request for each write.
 
 **Test.** `BacnetExporterTest.aWriteIsNotSentOnceAnotherSiteIsInForce`.
+
+**A bug of the fix.** The real-process case still showed it in one of six runs on busy cores. The cluster's version was compared with the server's *newest*, which had caught up while the write waited.
+It is now compared with the version that admitted the write (`BacnetExporterTest.aWriteIsNotSentThoughTheServerHasCaughtUpWithTheSiteSinceItWasAdmitted`).

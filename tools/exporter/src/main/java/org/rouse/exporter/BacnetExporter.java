@@ -59,6 +59,9 @@ public final class BacnetExporter {
     /** A cluster that was restored meanwhile may have given that number to another site. */
     private boolean wasWithoutTheCluster;
 
+    /** Only on the loop. */
+    private long shownVersion;
+
     private boolean showsObjects;
     private long readSiteNs = System.nanoTime();
     private String state = "";
@@ -86,7 +89,8 @@ public final class BacnetExporter {
                 loop,
                 workers,
                 log,
-                () -> this.cluster.status().siteVersion() == siteVersion,
+                () -> shownVersion,
+                version -> this.cluster.status().siteVersion() == version,
                 device -> look(Names.building(device)));
         pointsCopy = Path.of(choices.numbers + ".points");
         server = new SiteDeviceServer(choices.device, choices.writers, writes, recent, loop, node::send);
@@ -169,6 +173,7 @@ public final class BacnetExporter {
     private void show(String table, long version, boolean isInForce) throws IOException {
         Map<ObjectId, ServedObject> served = numbers.assign(objectsOf(ListedPoint.readAll(table)));
         loop.execute(() -> {
+            shownVersion = isInForce ? version : -1;
             server.show(served, version);
             if (!isInForce) {
                 server.siteIsOutdated();

@@ -2,8 +2,9 @@ package org.rouse.exporter;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
@@ -16,7 +17,8 @@ import org.rouse.platform.Loop;
 /**
  * Takes the transactions of BACnet writes to the cluster, on threads that may wait.
  *
- * @param showsTheSiteInForce asks the cluster, since an edit may have closed a point a moment ago
+ * @param shownVersion that of the objects which admit writes now. It is asked on the loop.
+ * @param isInForce asks the cluster, since an edit may have closed a point a moment ago
  * @param refresh looks at a device again, so that a client reads what it wrote. False if the cluster does not tell.
  */
 record ClusterWrites(
@@ -24,7 +26,8 @@ record ClusterWrites(
         Loop loop,
         Executor workers,
         Consumer<String> log,
-        BooleanSupplier showsTheSiteInForce,
+        LongSupplier shownVersion,
+        LongPredicate isInForce,
         Predicate<String> refresh)
         implements FrontEndWrites.Submitter {
     private static final long SETTLE_EVERY_US = 2_000_000;
@@ -36,9 +39,11 @@ record ClusterWrites(
     public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
         boolean isARepeat = untilUs == Long.MAX_VALUE;
         long leftUs = untilUs - loop.nowUs();
+        long version = shownVersion.getAsLong();
         long queuedNs = System.nanoTime();
         workers.execute(() -> {
-            boolean starts = isARepeat || (mayStart(transaction) && (System.nanoTime() - queuedNs) / 1_000 <= leftUs);
+            boolean starts =
+                    isARepeat || (mayStart(transaction, version) && (System.nanoTime() - queuedNs) / 1_000 <= leftUs);
             Fate fate = starts ? run(transaction, why, isARepeat) : Fate.NOT_COMMITTED;
             loop.execute(() -> then.accept(fate));
         });
@@ -52,9 +57,9 @@ record ClusterWrites(
         });
     }
 
-    private boolean mayStart(Transaction transaction) {
+    private boolean mayStart(Transaction transaction, long version) {
         try {
-            if (showsTheSiteInForce.getAsBoolean()) {
+            if (isInForce.test(version)) {
                 return true;
             }
             log.accept(transaction.lines() + ": not sent, since the site has just changed");

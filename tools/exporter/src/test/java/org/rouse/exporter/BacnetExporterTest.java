@@ -89,8 +89,29 @@ class BacnetExporterTest {
     @Test
     void aWriteIsNotSentOnceAnotherSiteIsInForce() {
         List<Fate> fates = new ArrayList<>();
-        new ClusterWrites(cluster, clock, Runnable::run, logged::add, () -> false, device -> true)
+        new ClusterWrites(cluster, clock, Runnable::run, logged::add, () -> 1, version -> false, device -> true)
                 .submit(WRITE, "why", 5_000_000, fates::add);
+        clock.advance(1);
+
+        assertThat(fates).containsExactly(Fate.NOT_COMMITTED);
+        assertThat(posted).isEmpty();
+    }
+
+    @Test
+    void aWriteIsNotSentThoughTheServerHasCaughtUpWithTheSiteSinceItWasAdmitted() {
+        List<Fate> fates = new ArrayList<>();
+        long[] shown = {1};
+
+        new ClusterWrites(
+                        cluster,
+                        clock,
+                        clock::execute,
+                        logged::add,
+                        () -> shown[0],
+                        version -> version == 2,
+                        device -> true)
+                .submit(WRITE, "why", 5_000_000, fates::add);
+        shown[0] = 2;
         clock.advance(1);
 
         assertThat(fates).containsExactly(Fate.NOT_COMMITTED);
@@ -101,7 +122,7 @@ class BacnetExporterTest {
     @ValueSource(booleans = {false, true})
     void aWriteIsSettledBySpendingItsKeyAndIsSentAgainOnlyIfItHasArrived(boolean hasArrived) {
         writeCameFirst = hasArrived;
-        new ClusterWrites(cluster, clock, Runnable::run, line -> {}, () -> true, device -> true)
+        new ClusterWrites(cluster, clock, Runnable::run, line -> {}, () -> 1, version -> true, device -> true)
                 .settle(WRITE, () -> logged.add("settled"));
         clock.advance(1);
 
