@@ -28,6 +28,11 @@ public record StoreBag(
                 + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString().substring(24);
     }
 
+    /** Whether it is the name of an aggregate's or a loop's bag. */
+    public static boolean isMadeUp(String name) {
+        return name.contains("/_") && name.matches("[^/]+/_[a-z]+\\.[0-9a-f]{12}");
+    }
+
     /** Whether a line of the site declares it. The bags of aggregates and loops come with their rules. */
     public boolean isDeclared() {
         return derivation == null || derivation instanceof Setting;

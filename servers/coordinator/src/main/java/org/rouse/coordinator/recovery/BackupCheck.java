@@ -108,11 +108,10 @@ final class BackupCheck {
                     "its buildings are not those of its site, which may have been changing");
             backup.getBuildingsList().forEach(image -> check(image, site));
             require(
-                    Stream.concat(
+                    declared(Stream.concat(
                                     Stream.concat(site.bags().stream().map(StoreBag::name), keptBags.stream()),
-                                    site.devices().stream().map(SiteDevice::name))
-                            .collect(Collectors.toSet())
-                            .equals(idsByBag.keySet()),
+                                    site.devices().stream().map(SiteDevice::name)))
+                            .equals(declared(idsByBag.keySet().stream())),
                     "its bags are not those of its site, which may have been changing");
             Set<String> buildings = new HashSet<>(site.buildings());
             for (BuildingImage former : backup.getFormerBuildingsList()) {
@@ -131,6 +130,11 @@ final class BackupCheck {
         } catch (IllegalArgumentException wrong) {
             throw unusable(String.valueOf(wrong.getMessage()));
         }
+    }
+
+    /** Without the bags that come with rules, since the release that compiled the saved plans may have read the rules differently. */
+    private static Set<String> declared(Stream<String> bags) {
+        return bags.filter(bag -> !StoreBag.isMadeUp(bag)).collect(Collectors.toSet());
     }
 
     private void check(BuildingImage image, Site site) {
