@@ -12,12 +12,12 @@
 |---|---|---|
 | A limit's delay | the most | The alarm is raised, and says that the length is unknown. |
 | A shelving | the most | The alarm calls. |
-| A disable | the least | The rule stays off, since somebody may be at work on the plant. |
+| A disable | [none of it](bug-wrong-date-ends-a-disable.md) | The rule stays off, since somebody may be at work on the plant. |
 
 A delay is moved only when its sensor's next dated sample comes, since the last one is on the old scale. Until then the leader asks the sensor, so a short excursion in a long outage raises nothing. A paused shard logs the readings of sensors that have limits, in order and with their dates.
 
 **Passed over.** Taking every outage as unbounded. Each open fridge door would raise an alarm at a restart, and each shelving would end.
 
-**Cost.** A date that jumps forward in an outage passes for a longer outage: it can raise an alarm or end a disable early. One that is set back by less than the outage shortens it. Nothing that a coordinator has tells those runs apart.
+**Cost.** A date that jumps forward in an outage passes for a longer outage: it can raise an alarm or end a shelving early. One that is set back by less than the outage shortens it. Nothing that a coordinator has tells those runs apart.
 
-**Test.** `LimitAlarmTest.anExcursionThatEndsInAnOutageRaisesItsAlarmOnlyIfItLastedItsDelay` and the three after it, `LimitAlarmOutageTest.anExcursionThatEndsInAPauseRaisesItsAlarmOnlyIfItLastedItsDelay`, and `AlarmCauseTest.anOutageDoesNotLengthenADisable`.
+**Test.** `LimitAlarmTest.anExcursionThatEndsInAnOutageRaisesItsAlarmOnlyIfItLastedItsDelay` and the three after it, and `LimitAlarmOutageTest.anExcursionThatEndsInAPauseRaisesItsAlarmOnlyIfItLastedItsDelay`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Acknowledge;
@@ -91,17 +92,61 @@ class AlarmCauseTest {
                 .containsExactly("2 call from theatre, returned", "3 call from storeroom, returned, shelved");
     }
 
-    @Test
-    void anOutageDoesNotLengthenADisable() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 86_400, -86_400})
+    void aDisableHasAllItsTimeAfterAnOutageWhateverTheDateSays(long dateAheadS) {
         install(ROOMS);
         disable(100_000);
         submit("put a/store (\"lab\", 35)");
-        campus.log("a").goDownFor(90_000);
-        campus.pass(5_000);
+        campus.suspendedUs = dateAheadS * 1_000_000;
+        campus.log("a").goDownFor(30_000);
+        campus.pass(95_000);
         assertThat(shown()).isEmpty();
-        campus.pass(5_000);
+        campus.pass(6_000);
 
         assertThat(shown()).containsExactly("1 too hot in lab");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "if ?t > 20 then \"spoiling\" else \"warm\", spoiling",
+        "if ?t > 30 then \"lost\" else if ?t > 20 then \"spoiling\" else \"warm\", spoiling",
+        "if ?t > 20 then \"very warm\" else \"warm\", very warm",
+        "?t > 20, true"
+    })
+    void aWordThatIsWorkedOutCallsPeopleAgainWhenItReturns(String level, String word) {
+        install("rule hot; when; rd a/co2 (\"v\", ?t > 8); let ?level = " + level + "; do; alarm \"is\", ?level; end");
+        sample(25);
+        acknowledge(1);
+        sample(10);
+        acknowledge(2);
+        sample(25);
+
+        assertThat(shown()).containsExactly("3 is " + word);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"very high", "high and rising"})
+    void aWordWithinALongerOneDoesNotKeepItsAlarmOpen(String longer) {
+        install("rule hot; when; rd a/store (\"level\", ?level); do; alarm \"level\", ?level; end");
+        submit("put a/store (\"level\", \"" + longer + "\")");
+        acknowledge(1);
+        submit("set a/store (\"level\", \"high\")");
+
+        assertThat(shown()).containsExactly("2 level high");
+    }
+
+    @Test
+    void aWordThatIsWorkedOutStandsUntilTheNextHasBeenRaisedForItsRoom() {
+        install("rule hot; when; rd a/store (?room, ?t > 8); do; "
+                + "alarm ?room, if ?t > 20 then \"spoiling\" else \"warm\"; end");
+        submit("put a/store (\"lab\", 25)");
+        submit("put a/store (\"ward\", 10)");
+        submit("set a/store (\"lab\", 26)");
+        disable(30_000);
+        submit("set a/store (\"ward\", 25)");
+
+        assertThat(shown()).containsExactly("1 lab spoiling", "2 ward warm");
     }
 
     @Test

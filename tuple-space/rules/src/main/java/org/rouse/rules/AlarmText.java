@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -35,10 +36,64 @@ public final class AlarmText {
     }
 
     /** Whether the value can be among those that gave the text. Any number can, since readings change. */
-    public static boolean mayTellOf(Value value, String text) {
+    private static boolean mayTellOf(Value value, String text) {
         return value instanceof Value.Decimal
                 || mayBeCut(text)
                 || (" " + text + " ").contains(" " + of(Tuple.of(value)) + " ");
+    }
+
+    /** Whether the line can have given the text with this value in one of its fields. Fixed words on a side of that field tell its place. */
+    public static boolean mayStandAt(List<Expression> fields, int place, Value value, String text) {
+        if (value instanceof Value.Decimal || mayBeCut(text)) {
+            return true;
+        }
+        String word = " " + of(Tuple.of(value)) + " ";
+        String whole = " " + text + " ";
+        List<Expression> before = fields.subList(0, place);
+        List<Expression> after = fields.subList(place + 1, fields.size());
+        return whole.contains(word)
+                && (!areFixed(before) || whole.startsWith(word, width(before)))
+                && (!areFixed(after) || whole.startsWith(word, whole.length() - width(after) - word.length()));
+    }
+
+    private static boolean areFixed(List<Expression> fields) {
+        return fields.stream()
+                .allMatch(
+                        field -> field instanceof Expression.Literal literal && literal.value() instanceof Value.Text);
+    }
+
+    private static int width(List<Expression> fixed) {
+        return fixed.stream()
+                .mapToInt(field -> of(Tuple.of(field.evaluate(Map.of()))).length() + 1)
+                .sum();
+    }
+
+    /** The words that a field can work out, and that the text lacks or has only within a longer one of them. */
+    public static List<Value> wordsNotTold(Expression field, String text) {
+        List<Value> words = words(field).distinct().toList();
+        return words.stream()
+                .filter(word -> !mayBeCut(text) && !mayTellOf(word, withoutLonger(word, words, text)))
+                .toList();
+    }
+
+    private static String withoutLonger(Value word, List<Value> words, String text) {
+        String rest = text;
+        for (Value other : words) {
+            if (!other.equals(word) && mayTellOf(word, of(Tuple.of(other)))) {
+                rest = rest.replaceFirst(Pattern.quote(of(Tuple.of(other))), "");
+            }
+        }
+        return rest;
+    }
+
+    private static Stream<Value> words(Expression field) {
+        if (field instanceof Expression.Operation operation) {
+            if (operation.operator() == Operator.CHOOSE) {
+                return operation.operands().stream().skip(1).flatMap(AlarmText::words);
+            }
+            return operation.operator().givesTruth() ? Stream.of(Value.of(true), Value.of(false)) : Stream.empty();
+        }
+        return field instanceof Expression.Literal literal ? Stream.of(literal.value()) : Stream.empty();
     }
 
     private static boolean mayBeCut(String text) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
@@ -27,6 +28,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Relation;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -94,7 +96,30 @@ final class AlarmCauses {
         Bags bags = inputs.view(List.of());
         return authors.isEmpty()
                 ? areAny() && !isReworded(alarm) && mayHold(bags)
-                : authors.stream().anyMatch(line -> mayHold(namedIn(alarm.getText(), line, bags)));
+                : authors.stream().anyMatch(line -> mayLast(alarm, line, namedIn(alarm.getText(), line, bags)));
+    }
+
+    /** A word that the line works out, such as a level, stands until the next has been raised for the same names. */
+    private boolean mayLast(Alarm alarm, Line line, Bags named) {
+        return mayHold(named, wordsOf(alarm, line))
+                || (mayHold(named)
+                        && others(alarm)
+                                .filter(other -> authorsOf(other).contains(line))
+                                .noneMatch(
+                                        other -> mayHold(namedIn(other.getText(), line, named), wordsOf(other, line))));
+    }
+
+    /** Tests that fail where the line would work out other words than the alarm's. */
+    private List<Line> wordsOf(Alarm alarm, Line alarmLine) {
+        Set<String> matched = new HashSet<>();
+        when.stream()
+                .filter(line -> line instanceof Line.Seek seek && seek.verb().binds())
+                .forEach(line -> matched.addAll(line.variables()));
+        return alarmLine.expressions().stream()
+                .filter(field -> field instanceof Expression.Operation && matched.containsAll(field.variables()))
+                .<Line>flatMap(field -> AlarmText.wordsNotTold(field, alarm.getText()).stream()
+                        .map(word -> new Line.If(field, Relation.NOT_EQUAL, new Expression.Literal(word))))
+                .toList();
     }
 
     private List<Line> authorsOf(Alarm alarm) {
@@ -105,20 +130,22 @@ final class AlarmCauses {
 
     /** An edit has changed the rule's words, and the old ones stand until the new have been raised. */
     private boolean isReworded(Alarm old) {
+        return others(old).anyMatch(other -> !authorsOf(other).isEmpty());
+    }
+
+    /** The rule's other alarms whose causes last. */
+    private Stream<Alarm> others(Alarm alarm) {
         return context.state().alarms().all().stream()
-                .anyMatch(other -> other.getKind().equals(old.getKind())
-                        && other.getSubject().equals(old.getSubject())
-                        && RaisedAlarms.lasts(other)
-                        && !authorsOf(other).isEmpty());
+                .filter(other -> other.getId() != alarm.getId()
+                        && other.getKind().equals(alarm.getKind())
+                        && other.getSubject().equals(alarm.getSubject())
+                        && RaisedAlarms.lasts(other));
     }
 
     /** The bags without the tuples that would give the line other words. */
     private Bags namedIn(String text, Line alarmLine, Bags all) {
-        Set<String> told = new HashSet<>();
-        alarmLine.expressions().stream()
-                .filter(Expression.Variable.class::isInstance)
-                .forEach(variable -> told.addAll(variable.variables()));
-        return told.isEmpty()
+        List<Expression> told = alarmLine.expressions();
+        return told.stream().noneMatch(Expression.Variable.class::isInstance)
                 ? all
                 : (bag, pattern) -> StreamSupport.stream(
                                 Spliterators.spliteratorUnknownSize(all.find(bag, pattern), Spliterator.ORDERED), false)
@@ -129,20 +156,26 @@ final class AlarmCauses {
                         .iterator();
     }
 
-    private static boolean agrees(Line.Seek line, Tuple tuple, Set<String> told, String text) {
+    private static boolean agrees(Line.Seek line, Tuple tuple, List<Expression> told, String text) {
         if (!patternOf(line).fits(tuple)) {
             return false;
         }
         for (int index = 0; index < tuple.size(); index++) {
-            if (told.contains(line.fields().get(index).variable()) && !AlarmText.mayTellOf(tuple.get(index), text)) {
+            String variable = line.fields().get(index).variable();
+            int place = variable == null ? -1 : told.indexOf(new Expression.Variable(variable));
+            if (place >= 0 && !AlarmText.mayStandAt(told, place, tuple.get(index), text)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Whether the lines are met, if each that has lost its reading is taken to be. */
     private boolean mayHold(Bags bags) {
+        return mayHold(bags, List.of());
+    }
+
+    /** Whether the lines and the tests are met, if each that has lost its reading is taken to be. */
+    private boolean mayHold(Bags bags, List<Line> tests) {
         List<Line> lines = new ArrayList<>();
         Set<String> unbound = new HashSet<>();
         for (List<Line> group : Alternatives.groups(when)) {
@@ -154,6 +187,9 @@ final class AlarmCauses {
                 lines.addAll(group);
             }
         }
+        tests.stream()
+                .filter(test -> Collections.disjoint(test.variables(), unbound))
+                .forEach(lines::add);
         return !(Matcher.solve(lines, Map.of(), bags) instanceof Matcher.Unmet);
     }
 

@@ -20,7 +20,6 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LastChange;
 import org.rouse.shard.proto.StateImage;
-import org.rouse.tuples.Age;
 
 /** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway or a radio, and what last changed each bag. */
 public final class OperatorNotes {
@@ -138,13 +137,6 @@ public final class OperatorNotes {
                             && order.getSinceSteadyUs() <= given.getSinceSteadyUs()
                             && given.getRulesList().contains(order.getRule()));
         }
-    }
-
-    /** An order goes by the least that an outage may have lasted, since somebody may be at work on the plant. */
-    void noteOutage(Age missed) {
-        disabled.replaceAll((key, order) -> order.toBuilder()
-                .setUntilSteadyUs(order.getUntilSteadyUs() - missed.leastUs())
-                .build());
     }
 
     void disable(Disabled order) {

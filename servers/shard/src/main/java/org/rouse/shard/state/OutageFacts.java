@@ -6,8 +6,8 @@ import org.rouse.tuples.Age;
 /**
  * Tells every timer of a time that the steady clock has missed, as when all coordinators were down.
  *
- * <p>Nothing proves its length, so what moves plant by itself takes that as unknown. What people have set by the calendar, and what only calls
- * them, goes by the date, unless that has gone back. Events age by it too, since their devices time them as well.
+ * <p>Nothing proves its length, so what moves plant by itself takes that as unknown, and a disable does not count it. What only calls
+ * people goes by the date, unless that has gone back. Events age by it too, since their devices time them as well.
  */
 final class OutageFacts {
     private OutageFacts() {}
@@ -25,7 +25,6 @@ final class OutageFacts {
             SafetyCommands.noteOutage(state, missed);
             state.excursions.noteOutage(missed);
             state.shelvedAlarms.noteOutage(missed);
-            state.notes.noteOutage(missed);
             state.outages.add(tookOver);
         }
     }

@@ -191,7 +191,7 @@ final class Webhook {
                 || !isRouted.test(known)
                 || callsAgain(known, alarm)
                 || !known.kind().equals(alarm.kind())
-                || !known.subject().equals(alarm.subject())) {
+                || (!known.subject().equals(alarm.subject()) && !(known.acknowledged() && alarm.acknowledged()))) {
             return true;
         }
         return !alarm.clearsItself()

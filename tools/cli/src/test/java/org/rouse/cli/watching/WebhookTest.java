@@ -179,6 +179,37 @@ class WebhookTest {
     }
 
     @Test
+    void anAcknowledgedAlarmCallsNobodyWhenItIsRenamed() throws Exception {
+        for (String rule : List.of("warm", "hot")) {
+            tell(Map.of(
+                    "b1:1",
+                    new OpenAlarm(
+                            "b1:1",
+                            "b1",
+                            "raised",
+                            rule,
+                            "too warm",
+                            null,
+                            1,
+                            false,
+                            true,
+                            false,
+                            true,
+                            "ann",
+                            null,
+                            "high",
+                            "default",
+                            null,
+                            null,
+                            null,
+                            null,
+                            List.of())));
+        }
+
+        assertThat(bodies).hasSize(1);
+    }
+
+    @Test
     void anAlarmWhosePostFailedIsNotKeptBackByOthersThatKeepComing() throws Exception {
         refuses = body -> true;
         assertThatThrownBy(() -> tell(SILENT)).hasMessageContaining("413");
