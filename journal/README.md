@@ -11,6 +11,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Prior work](prior-work.md)
 - [The baseline](baseline.md)
 - [What we assume of libraries, and of input](library-assumptions.md)
+- [What is a limit, and not a bug](limits.md)
 
 ### Rules and matches
 
@@ -80,6 +81,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Importing point lists](importing.md)
 - [Edits that disarm a safety rule or lose tuples](edits-that-do-harm.md)
 - [The catalog, and living without it](catalog.md)
+- [What a rule becomes in an edit](succession-of-rules.md)
 
 ### Alarms and records
 
@@ -155,6 +157,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Running a cluster as processes](process-runner.md)
 - [The test bench, apart from the product](test-bench-apart.md)
 - [A CI that uses its machine](parallel-ci.md)
+- [Checks that do not share the guards' mistakes](checks-of-the-plant.md)
 
 ### Measuring
 
@@ -172,19 +175,31 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 ### Alarms, health and records
 
 - [Acknowledging deleted an alarm whose cause lasted](bug-ack-clears-a-live-alarm.md)
+- [An acknowledged level hid its own return](bug-acknowledged-level-hides-its-return.md)
+- [A room's alarm closed when its rule fired for another room](bug-alarm-closes-when-its-rule-names-another-room.md)
 - [An alarm's id was given out again after a restore or a forced recovery](bug-alarm-ids-are-used-again.md)
 - [A fridge that was warm during a gateway's outage raised nothing](bug-alarm-lost-in-gateway-outage.md)
+- [An alarm that named two zones was shown to neither](bug-alarm-naming-two-zones-reaches-neither.md)
 - [The history had no hold's priority, owner or length (fixed)](bug-audit-drops-hold-details.md)
+- [A hole in the audit spreads to new disks](bug-audit-hole-spreads-to-new-disks.md)
 - [The audit lacked some failures of `manual` and `safety` work](bug-audit-lacks-failures.md)
 - [A dead device that came back into service showed `ok`](bug-back-in-service-revives-a-dead-device.md)
+- [`cluster-down` takes seven seconds](bug-cluster-down-takes-seven-seconds.md)
+- [An outage of the coordinators hid an excursion](bug-coordinator-outage-hides-an-excursion.md)
+- [A damaged date in the history hides commits](bug-damaged-history-date-hides-commits.md)
+- [A damaged newest audit file passes for a whole audit](bug-damaged-newest-audit-file-passes-for-whole.md)
 - [The alarm for a dead detector missed a fire that came late](bug-dead-detector-alarm-misses-a-late-fire.md)
 - [A cell with a dead radio stayed healthy](bug-dead-radio-stays-ok.md)
 - [Disks filled with no warning](bug-disks-fill-without-warning.md)
 - [Elections kept a dead device healthy](bug-election-resets-heartbeat.md)
 - [A coordinator on an empty disk cleared every alarm](bug-empty-coordinator-clears-all-alarms.md)
+- [An escalation's route was told that a recurring alarm had cleared](bug-escalation-route-gets-a-false-cleared.md)
 - [Failed writes pushed the history out](bug-failed-history-writes-push-out-the-history.md)
 - [Each change of leader posted the alarm of a dead radio as cleared](bug-failover-clears-radio-alarm.md)
+- [A failover closed the alarm of a rule that waited to fire again](bug-failover-closes-a-live-alarm.md)
 - [The status lacks some alarms after a change of leader](bug-failover-hides-noticed-alarms.md)
+- [A probe that breaks in another building ends a rule's alarm](bug-far-broken-probe-ends-an-alarm.md)
+- [A high alarm stayed active in the low limit's deadband](bug-high-alarm-stays-in-the-low-deadband.md)
 - [A step of the clock hid decisions](bug-history-clock-step.md)
 - [The history's export stopped at its limit without a word](bug-history-export-cut-in-silence.md)
 - [A command whose output could not be written exited with 0](bug-history-export-on-a-full-disk-exits-0.md)
@@ -193,43 +208,85 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A late timed match was silent while its rule waited for a device's health](bug-late-timed-match-in-a-health-wait-is-silent.md)
 - ["May have missed a match" is raised though no detector died (meant)](bug-live-detector-is-called-silent.md)
 - [A power cut took the news of a lost event](bug-lost-event-unreported.md)
+- [A missing audit file passes for a whole audit](bug-missing-audit-file-passes-for-whole.md)
+- [One full disk hides trends that others hold](bug-one-full-disk-hides-trends-that-others-hold.md)
+- [An outage made an old reading look new](bug-outage-makes-an-old-reading-look-new.md)
 - [A `fault` was reported as cleared when its part became overdue](bug-overdue-alarm-clears-fault.md)
 - [An `overflow` alarm could never be ended](bug-overflow-alarm-never-clears.md)
+- [An alarm that opened again escalated at once](bug-reopened-alarm-escalates-at-once.md)
+- [A zone's route got an all-clear when its gateway died](bug-route-gets-all-clear-when-its-gateway-dies.md)
+- [A role on one zone did not see that its building was paused](bug-scope-hides-paused-alarm.md)
+- [A shared gateway's alarm reached one of its two buildings](bug-shared-cell-alarm-misses-a-route.md)
+- [Shelving one alarm silenced all of its rule's](bug-shelving-one-alarm-silences-others.md)
 - [Small files pushed the history out](bug-small-files-push-out-the-history.md)
+- [A fridge that froze hid under its acknowledged "too warm"](bug-too-cold-hides-under-too-warm-alarm.md)
+- [The trend of a point with many dots is not found](bug-trend-of-a-dotted-point-is-not-found.md)
+- [Trends freeze after a clock is put right](bug-trends-freeze-after-a-clock-is-put-right.md)
+- [Trends under a clock that was ahead](bug-trends-under-a-clock-that-was-ahead.md)
+- [A ward got an all-clear when its gateway died](bug-ward-gets-all-clear-when-its-gateway-dies.md)
+- [A webhook took a rerouted alarm for cleared](bug-webhook-clears-a-rerouted-live-alarm.md)
+- [A receiver was left believing that an active alarm was shelved](bug-webhook-left-believing-alarm-shelved.md)
+- [An outage erased a wired point's trend back to its last change](bug-wired-trend-erased-back-to-last-change.md)
 
 ### API, console and connectors
 
+- [`rouse alarms` exited with 2 after a change](bug-alarms-exits-2-after-acknowledging.md)
+- [A write that the BACnet server had given up undid a later one](bug-bacnet-late-write-undoes-a-later-one.md)
+- [NULL was acknowledged, and its slot stayed filled](bug-bacnet-null-is-acknowledged-and-slot-stays.md)
+- [The BACnet server hid a limit alarm](bug-bacnet-server-hides-a-limit-alarm.md)
+- [The BACnet server kept a lost cluster's site](bug-bacnet-server-keeps-old-site-after-a-restore.md)
+- [A write at slot 8 overrode slot 3](bug-bacnet-server-lower-slot-beats-higher.md)
+- [The BACnet server did not start at a site whose line was down](bug-bacnet-server-never-starts-at-a-site-alone.md)
+- [A point took a write just after an edit had closed it](bug-bacnet-write-to-a-point-just-closed.md)
 - [`rouse batteries` listed devices on the mains](bug-batteries-lists-mains.md)
 - [A stream that broke early gave old outcomes as new](bug-broken-first-stream-replays-old-outcomes.md)
 - [A tap acknowledged an alarm that had just slid under it](bug-console-acknowledges-wrong-alarm.md)
 - [The console said "Confirmed" while a part was pending](bug-console-confirms-too-soon.md)
 - [Devices were listed as `ok` while Health counted them unreachable](bug-console-devices-ok-without-gateway.md)
+- [A form of the console erased another person's change](bug-console-erases-anothers-change.md)
 - [The console showed a part as the whole](bug-console-partial-as-whole.md)
+- [The console released a newer hold than it showed](bug-console-releases-a-newer-hold.md)
 - [An open alarm read "Acknowledged" or "Gone"](bug-console-says-acknowledged.md)
 - [The console took silence for emptiness, and cut the wrong end off its alarms](bug-console-says-no-cells.md)
 - [The console showed a stopped coordinator's last answer as the present](bug-console-shows-old-as-current.md)
 - [Watchers stayed with a coordinator that knew nothing](bug-cut-off-coordinator-blinds-watchers.md)
 - [An `EventSource` would stop for good at a coordinator that was cut off](bug-event-source-gives-up.md)
 - [A coordinator that had been frozen carried out old orders](bug-frozen-coordinator-replays-admin-orders.md)
+- [`rouse holds --release` took no reason](bug-holds-release-takes-no-why.md)
 - [A key in the query was changed in silence](bug-key-in-query-is-garbled.md)
+- [A key was refused under the next token](bug-key-is-refused-under-the-next-token.md)
+- [A look-up hides a site that is cut off](bug-key-lookup-hides-a-cut-off-site.md)
+- [Streams that nobody read filled the heap](bug-large-answers-fill-the-heap.md)
 - [One long name held a node's API for 90 s](bug-long-name-of-marks-freezes-api.md)
 - [Under a locale that the machine lacked, two keys became one](bug-missing-locale-merges-keys.md)
 - [One dead link halved the list of alarms on MQTT](bug-mqtt-alarm-list-halved-after-dead-link.md)
+- [A late backlog passes for fresh](bug-mqtt-backlog-passes-for-fresh.md)
+- [A bridge that started at a site alone published no readings](bug-mqtt-bridge-has-no-readings-at-a-site-alone.md)
 - [A broker that refused for 4 s was left with no alarms, and no word of a lost outcome](bug-mqtt-brief-refusal-empties-the-alarm-list.md)
+- [A device that left while the bridge was stopped stayed on the broker](bug-mqtt-device-removed-while-bridge-is-down-stays-ok.md)
 - [MQTT's list dropped the alarms of a building that had no leader](bug-mqtt-drops-open-alarms-without-a-leader.md)
+- [An echo can pass for a report](bug-mqtt-echo-passes-for-a-report.md)
 - [An expired event stayed in MQTT's reading](bug-mqtt-expired-event-stays.md)
 - [MQTT called a healthy device `unreachable` for good](bug-mqtt-health-stays-unreachable.md)
 - [The bridge lost outcomes and did not say so](bug-mqtt-loses-outcomes-in-silence.md)
+- [The bridge was online while no building had a leader](bug-mqtt-online-while-building-is-leaderless.md)
 - [An order ran 42 s after it was published](bug-mqtt-order-runs-long-after-bridge-went-away.md)
 - [Outcomes were published on a device's topic](bug-mqtt-outcomes-on-a-device-topic.md)
+- [A paused building's readings stayed ok on the broker](bug-mqtt-paused-building-stays-ok.md)
 - [One outcome that was too large for the broker stopped all the rest](bug-mqtt-refused-outcome-stops-all-outcomes.md)
+- [A valve that joined again was never believed](bug-mqtt-rejoined-valve-is-never-believed.md)
 - [A removed device stayed on MQTT as `ok`](bug-mqtt-removed-device-stays-ok.md)
 - [Parts of a URL were accepted and dropped (fixed)](bug-part-of-a-url-is-dropped.md)
 - [Commands took effect and exited with 2](bug-retried-admin-command-reported-failed.md)
+- [Right-to-left text reordered tuples in the console](bug-right-to-left-text-reorders-tuples.md)
+- [A role on part of a building was told that there are no cells](bug-scoped-user-is-told-no-cells.md)
+- [`rouse set` rounded a setpoint](bug-set-rounds-a-setpoint.md)
+- [Shelved alarms were hidden from a search, and unmarked in the status](bug-shelved-alarms-are-miscounted.md)
 - [Six small false answers](bug-small-false-answers.md)
 - [Small faults of the connectors](bug-small-faults-of-the-connectors.md)
 - [The stream lost outcomes after restarts in turn](bug-stream-after-snapshot.md)
 - [A stream that broke before its first `position` hid its gap](bug-stream-broken-before-any-position-hides-its-gap.md)
+- [A stream that was cut in an id replayed outcomes](bug-stream-cut-in-an-id-replays-outcomes.md)
 - [A resumed stream left out a building that had been renamed](bug-stream-drops-renamed-building.md)
 - [The stream repeated outcomes](bug-stream-repeats-after-stale-node.md)
 - [The stream of outcomes stalled behind nginx (fixed)](bug-stream-stalls-behind-nginx.md)
@@ -242,6 +299,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An alarm whose post had failed waited for as long as others kept coming](bug-webhook-starves-an-alarm-that-failed-once.md)
 - [A backlog that was too large for the receiver stopped the webhook for good](bug-webhook-wedged-by-one-large-post.md)
 - [`why` showed the base value under a hold (fixed)](bug-why-shows-base-under-hold.md)
+- [A bridge's cache passed for a report](bug-zigbee-cached-field-passes-for-a-report.md)
 
 ### Backups and recovery
 
@@ -256,37 +314,53 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Forcing recovery wiped shards that were serving](bug-force-wipes-healthy-shard.md)
 - [A forced catalog gave out old files as those in force](bug-forced-catalog-passes-old-files-as-in-force.md)
 - [After the catalog was forced, the next `apply` swapped two devices](bug-forced-catalog-swaps-devices.md)
+- [A forced recovery ran a stage twice](bug-forced-recovery-runs-a-stage-twice.md)
 - [A forced shard stayed on an old site](bug-forced-shard-keeps-old-site.md)
 - [A forced shard that restarted at once was not paused](bug-forced-shard-not-paused.md)
+- [A fresh backup's acknowledgement covers a cause that has returned unchanged](bug-fresh-backup-acknowledges-an-equal-reading.md)
+- [A full temporary folder makes a backup seem damaged](bug-full-temp-folder-calls-a-backup-damaged.md)
 - [Rules on `health` fired after a restore](bug-health-rules-fire-after-restore.md)
 - [A hung disk stranded a restore, and a revocation](bug-hung-disk-strands-restore-and-revocation.md)
 - [A backup could exhaust the heap of the coordinator that restored it](bug-large-backup-exhausts-the-heap.md)
 - [A limit alarm judged a reading that only the backup had](bug-limit-alarm-judges-a-restored-reading.md)
 - [A log that had lost its end served on](bug-lost-log-goes-unnoticed.md)
 - [A busy campus got no backup](bug-no-backup-on-a-bad-day.md)
+- [A backup of 0.4.0 was refused for an aggregate in a template](bug-old-backup-with-a-template-is-refused.md)
 - [A node of the lost cluster corrupted the restored one](bug-old-member-wrecks-restored-cluster.md)
 - [After an older backup, rules on `health` still fired at `resume`](bug-older-backup-lacks-health.md)
 - [A coordinator refused the backup that it had just taken](bug-own-backup-refused-as-too-large.md)
 - [The steps of a recovery could not be followed](bug-recovery-steps-cannot-be-followed.md)
+- [A restore that could never succeed overwrote the bags first](bug-refused-restore-leaves-a-building-stuck.md)
 - [After the catalog was forced, `rouse replace` put old files in force](bug-replace-after-forced-catalog-reverts-site.md)
 - [A restore that broke off before its first page left buildings that resumed](bug-restore-broken-off-before-first-page-resumes.md)
+- [A restore checks the wrong clock](bug-restore-checks-the-wrong-clock.md)
 - [A restore told each rule on another building's bag that it may have missed a match](bug-restore-doubts-far-rules.md)
 - [A restore ended a lock-out](bug-restore-drops-timed-hold.md)
 - [A restored cluster forgot disabled rules, alarms and keys](bug-restore-forgets-disables-alarms-keys.md)
 - [A restore into empty coordinators lost the rules' moments and rests](bug-restore-forgets-the-clock.md)
+- [A restore opened a damper before its fan](bug-restore-opens-damper-before-its-fan.md)
 - [A restore paused every building, and was then refused](bug-restore-pauses-and-is-refused.md)
 - [A restore raised `blocked` and `missed` for a rule that never matched](bug-restore-raises-false-safety-alarm.md)
+- [A restore shelved an alarm again](bug-restore-shelves-a-live-alarm.md)
+- [A restore shows a backup's reading for a tick](bug-restore-shows-a-backups-reading-for-a-tick.md)
 - [A restore turned parts to `applied`](bug-restore-shows-applied.md)
 - [A restore under new credentials shut out gateways that the old authority had renewed](bug-restore-shuts-out-new-authoritys-gateways.md)
 - [A restore gave a timed hold a whole minute](bug-restore-stretches-a-timed-hold.md)
 - [A restore let revoked credentials back in](bug-restore-undoes-revocations.md)
+- [A new excursion hid under a backup's acknowledgement](bug-restored-acknowledgement-hides-a-new-alarm.md)
+- [The restored audit of a returning building is hidden](bug-restored-audit-of-a-returning-building-is-hidden.md)
 - [In a new cluster, a key's pending part showed `applied`](bug-restored-key-shows-applied.md)
+- [A restored mark hid a new fire](bug-restored-mark-hides-a-new-fire.md)
+- [Aggregates and loops moved plant on a backup's readings](bug-restored-reading-moves-plant.md)
+- [A slot with more or fewer tokens passed for agreeing](bug-resume-overwrites-slots-that-differ.md)
 - [`resume` passed over a former building that was paused](bug-resume-skips-a-former-building.md)
 - [`resume` went by a comparison of any age](bug-resume-trusts-an-old-comparison.md)
+- [An order whose answer was lost ran twice, and undid a later one](bug-retried-order-undoes-a-later-one.md)
 - [Devices that had left before a backup halted the restored building when they came back](bug-returning-devices-halt-restored-building.md)
 - [After a restore, a fan that was put back went to its `initial`](bug-returning-fan-restarts-after-a-restore.md)
 - [A rollback after a restore removed every device, rule and bag](bug-rollback-after-restore-empties-the-site.md)
 - [A restore on a slow clock repeated epochs](bug-slow-clock-restore-deafens-devices.md)
+- [A resume can pass over an interlock](bug-unguarded-resume.md)
 - [A reading that nobody heard during a pause was dropped at `resume`](bug-unheard-reading-lost-at-resume.md)
 
 ### Batteries and pacing
@@ -314,50 +388,83 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 ### Holds, stages and interlocks
 
+- [A comfort rule cancelled a safety stage](bug-comfort-supersedes-a-safety-stage.md)
 - [A dropped part could show `applied` again](bug-dropped-part-is-forgotten.md)
 - [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
+- [A brief hold that a power cut had ended stayed listed](bug-ended-brief-hold-stays-listed-and-blocks.md)
 - [A hold that had ended came back](bug-ended-hold-returns.md)
+- [A queued event opened the gas after a safety rule took the one before it](bug-event-behind-a-taken-one-undoes-safety.md)
+- [A client at another site changed a setting with no reason](bug-far-put-bypasses-a-settings-guard.md)
+- [A `safety` put from another site waits at a full building](bug-far-safety-put-waits-at-a-full-building.md)
 - [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
+- [A held stage went on in other bags](bug-held-stage-goes-on-in-other-bags.md)
+- [A held stage split when a device refused](bug-held-stage-splits-when-a-device-refuses.md)
 - [A hold was timed from its proposal](bug-hold-counted-from-proposal.md)
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
 - [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
+- [A returned token opened the gas, if the reading beside it had come late](bug-late-reading-and-returned-token.md)
 - [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A later stage waited for a spent device's lost acknowledgement](bug-later-stage-waits-long.md)
+- [A loop committed the first of two puts to a fan](bug-loop-commits-a-replaced-line.md)
+- [A loop opened a damper after a `safety` put had stopped its fan](bug-loop-opens-damper-after-safety-put.md)
+- [A loop opened a damper while its fan was stopped at the panel](bug-loop-opens-damper-while-fan-is-overridden.md)
+- [A loop opened a damper after a hold had stopped its fan](bug-loop-opens-damper-with-fan-off.md)
+- [A momentary command was given again](bug-momentary-command-is-given-again.md)
 - [A wiped bolt never moved, and the next stage said locked](bug-momentary-dropped.md)
+- [A new loop ran twice in a period](bug-new-loop-runs-twice-in-a-period.md)
 - [A `none` on a device stopped the leader while a `then` waited](bug-none-while-a-then-is-owed.md)
 - [An old hold's timer cancelled its renewal](bug-old-hold-ends-the-new.md)
 - [A part is `overdue` too soon if its commit waited for a majority](bug-overdue-counts-from-the-proposal.md)
 - [The end of a hold, and a later stage, waited long after an outage](bug-owed-work-waits-after-an-outage.md)
+- [A commit passed over another's hold behind its own timed one](bug-own-timed-hold-hides-an-older-hold.md)
+- [A power cut just after acting restarted a long hold](bug-power-cut-after-acting-restarts-a-long-hold.md)
 - [A device's power cut hid its last commands](bug-power-cut-hides-commands.md)
+- [A client's put left a pump running against a closed valve](bug-put-under-exempt-hold-breaks-interlock.md)
+- [A device that joined again overran a long hold](bug-rejoined-device-overruns-a-long-hold.md)
+- [A release misses a hold that waits after `then`](bug-release-misses-a-hold-after-then.md)
 - [A release that ended nothing read like one that did (fixed)](bug-release-says-applied-but-hold-stays.md)
+- [A shorter hold brought a breach of an interlock forward](bug-replaced-hold-cuts-protection-short.md)
+- [A returned token let a superseded rule undo a safety put](bug-returned-token-undoes-safety-put.md)
+- [0.4 passed an interlock, and was written as 0](bug-rounded-write-breaks-an-interlock.md)
+- [A transaction read a setting's old value after its change had committed](bug-setpoint-reads-stale-after-its-change.md)
 - [A later stage was superseded while it still kept its point](bug-stage-is-superseded-too-soon.md)
+- [A stage ran before the put at another site above it](bug-stage-runs-before-its-far-put.md)
 - [A superseded firing was also recorded as missed](bug-superseded-firing-is-also-missed.md)
 - [A waiting command that gave way showed applied](bug-superseded-shows-applied.md)
 - [Superseded tuples seemed forgotten](bug-superseded-tuples-seem-forgotten.md)
 - [A commit promised a later stage that could not be applied](bug-then-part-is-not-voted-on.md)
+- [A setting's tidying undid a committed change](bug-tidying-takes-a-newer-order.md)
 - [A pump ran its time behind a closed valve](bug-timed-holds-never-stand-together.md)
+- [A waiting command undid a safety put](bug-waiting-command-undoes-safety-put.md)
 - [A rule that waited for a hold undid a safety command](bug-waiting-rule-undoes-safety.md)
 
 ### Matches, timers and the clock
 
+- [A transaction across sites passed queued puts](bug-across-sites-put-passes-queued-puts.md)
 - [Readings inside a band pushed a match out of a rule's memory](bug-band-on-a-busy-sensor-forgets-a-match.md)
 - [A chained firing committed ahead of its match](bug-chained-firing-commits-in-next-match.md)
 - [A failover made a gas alarm pass for a repeated minute](bug-clock-rule-forgotten-at-failover.md)
 - [A small setback brought the night back for the day](bug-clock-set-back-night-all-day.md)
 - [A commit over two buildings hid the end that came before it](bug-commit-over-two-buildings-hides-a-new-match.md)
+- [A cut-off leader gives stale records as whole](bug-cut-off-leader-gives-stale-records-as-whole.md)
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
 - [A rule on an event and a second line missed a match in silence](bug-event-with-a-second-line-is-missed-in-silence.md)
+- [An expired badge opened its door after a power cut](bug-expired-badge-opens-door-after-power-cut.md)
 - [An expired badge opened a latch](bug-expired-event-acts.md)
 - [An event expired with no attempt on record](bug-expired-event-is-not-recorded.md)
 - [A commit took an expired event](bug-expired-event-is-taken.md)
+- [A match that had committed was also recorded as missed](bug-false-miss-after-failover.md)
+- [Another building's event expired with no record](bug-far-event-expires-unrecorded.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
 - [A device's first join can raise a false "may have missed"](bug-first-join-raises-a-false-doubt.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
+- [A full disk deletes records before their time](bug-full-disk-deletes-records.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
+- [A rule keeps ending with `budget` long after the last fault](bug-held-back.md)
 - [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
 - [An end from before a firing made its match fire twice](bug-late-clear-fires-a-match-twice.md)
 - [A late end split a match ahead of the rest of its backlog](bug-late-end-splits-a-match-ahead-of-its-backlog.md)
@@ -366,27 +473,39 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
+- [A tuple inherited another's `when for` timer](bug-next-tuple-inherits-a-when-for-timer.md)
+- [An older exception outranked a newer one in the files](bug-older-schedule-exception-wins.md)
 - [One late press was recorded as missed twice](bug-one-late-event-is-missed-twice.md)
 - [One late match was recorded as missed twice](bug-one-late-match-is-missed-twice.md)
 - [One line's reading met another line that had found nothing](bug-one-line-stands-in-for-another.md)
 - [A pause swallowed safety matches](bug-pause-loses-safety-matches.md)
 - [Some rare histories of a room got a wrong record](bug-rare-histories-get-a-wrong-record.md)
 - [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
+- [A device that joins again drops its events](bug-rejoin-drops-events.md)
+- [A reset left a schedule's exceptions](bug-reset-keeps-exceptions.md)
+- [A restless sensor loses readings](bug-restless-sensor-loses-readings.md)
+- [A match that a silence hid was missed with no record or alarm](bug-rooms-silent-miss.md)
+- [Three seeds of one room had a wrong record, or seemed to](bug-rooms-wrong-record.md)
+- [A schedule's span in an outage left no record](bug-schedule-span-in-an-outage-is-dropped-silently.md)
 - [A second line on a sensor hid a break that was heard late](bug-second-line-hides-a-late-break.md)
 - [A second match on a paused building's sensor never fired in another building](bug-second-match-in-a-far-pause-never-fires.md)
 - [A match that ended and began again in a pause never fired](bug-second-match-in-a-pause-never-fires.md)
 - [A late press that was served was also recorded as missed](bug-served-press-is-also-missed.md)
+- [A shared counter kept a `when for` rule from ever firing](bug-shared-counter-starves-a-when-for.md)
 - [A detector whose end was heard late hid the next fire](bug-short-outage-hides-the-next-fire.md)
 - [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
+- [A timed match around a pause can end with no record](bug-timed-match-around-a-pause-has-no-record.md)
 - [Timers counted time that nobody saw](bug-timer-counts-blind-time.md)
 - [A timer started again at a break that never was](bug-timer-restarts-at-a-break-that-never-was.md)
 - [A `when for` timer ran out early](bug-timer-runs-out-early.md)
 - [A timer as long as its window passed the check](bug-timer-that-cannot-fit.md)
 - [A rule with two lines on one sensor did not fire for its next match](bug-two-lines-on-a-sensor-swallow-a-match.md)
-- [Late readings of two sensors lost a match, or made one up](bug-two-sensor-match-lost.md)
 - [A match of several sensors had no record if their late readings reached two leaders](bug-two-sensor-match-lost-at-failover.md)
+- [Late readings of two sensors lost a match, or made one up](bug-two-sensor-match-lost.md)
+- [A `let` whose value had not changed fired its rule again](bug-unchanged-let-fires-a-rule-again.md)
+- [A rule that is slowed for a battery waits with nothing on record](bug-untraced-silent-miss.md)
 - [A rule with alternatives committed twice with one value](bug-value-of-alternatives-fires-twice.md)
 - [A vote on a skipped reading counted for an older one](bug-vote-on-a-skipped-reading.md)
 - [The wait after a late end lost a brief fire](bug-wait-after-a-late-end-loses-a-brief-fire.md)
@@ -398,15 +517,20 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A `when for` that passed from one detector to the next was missed in silence](bug-when-for-over-two-detectors-is-missed-in-silence.md)
 - [A `when for` with a second line missed a match in silence](bug-when-for-with-a-second-line-is-missed-in-silence.md)
 - [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
+- [A restart with a wrong date ended a disable](bug-wrong-date-ends-a-disable.md)
 
 ### Modbus and BACnet
 
+- [Each busy answer fired a rule again](bug-bacnet-busy-answer-fires-a-rule-again.md)
+- [A failed probe's -40 passed for a reading](bug-bacnet-failed-sensor-value-passes-as-good.md)
 - [A renamed BACnet device took its own slots for an override](bug-bacnet-rename-leaves-an-override.md)
 - [A BACnet site was told to fill in wake periods](bug-bacnet-site-in-mid-upgrade.md)
 - [A fan stayed off after 10 s without power](bug-drive-locked-out-after-power-blip.md)
 - [A gateway without its files started a stopped fan](bug-gateway-data-follows-the-directory.md)
 - [Equipment whose files could not be made stayed out of service](bug-gateway-full-disk-leaves-equipment-out.md)
 - [A gateway's hung disk kept a timed hold](bug-gateway-hung-disk-keeps-a-timed-hold.md)
+- [An ignored write passes for rounding](bug-ignored-write-passes-for-rounding.md)
+- [An undelivered command shows as the last known value](bug-last-known-shows-an-undelivered-command.md)
 - [A write that was answered with "accepted" was made 46 times](bug-modbus-accepted-is-written-again.md)
 - [A drive that was busy for seconds stayed in `fault`](bug-modbus-busy-drive-is-given-up-for-good.md)
 - [A drive that was briefly busy kept a timed hold until the coordinators returned](bug-modbus-busy-drive-keeps-hold-without-coordinators.md)
@@ -419,6 +543,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Editing a range ended a brief hold on the same equipment](bug-modbus-edit-of-a-range-ends-brief-hold.md)
 - [A hold that had ended behind a refused write was listed again](bug-modbus-ended-hold-is-listed-again.md)
 - [Rounding was an override, and blocked a safety stop](bug-modbus-float-last-bit-is-an-override.md)
+- [Half of a value stayed in a drive](bug-modbus-half-written-value-stays.md)
 - [A hold's end, or an edit, started a stopped fan](bug-modbus-hold-end-over-override.md)
 - [Behind an unanswered write, a hold's end was written to an overridden fan](bug-modbus-hold-end-starts-an-overridden-fan.md)
 - [Writes out of order, a short hold, and rounding past max](bug-modbus-lesser.md)
@@ -428,9 +553,12 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A pump started after its valve had closed](bug-modbus-pump-starts-after-its-valve-has-closed.md)
 - [A drive that restarted at once between two writes was taken for overridden](bug-modbus-quick-restart-between-writes-is-an-override.md)
 - [A refused second hold kept the pump on](bug-modbus-refused-second-hold-keeps-the-pump-on.md)
+- [A refused write of one step was applied](bug-modbus-refused-step-is-applied.md)
 - [A refused write kept a timed hold in force for ever](bug-modbus-refused-write-keeps-hold-for-ever.md)
 - [A refused write kept a timed hold while the coordinators were away](bug-modbus-refused-write-keeps-hold-without-coordinators.md)
+- [A Modbus write can be repeated, or stand in part for a moment](bug-modbus-repeats-and-halves.md)
 - [A drive that restarted got half a part](bug-modbus-restart-between-writes.md)
+- [A fan that was stopped during a silence was started again](bug-modbus-restarts-a-fan-stopped-in-silence.md)
 - [A brief hold on wired equipment ended when its gateway restarted](bug-modbus-short-hold-ends-at-gateway-restart.md)
 - [A narrowed range dropped a write in silence](bug-modbus-skipped-write.md)
 - [A slow drive that limited its setpoint was still written for ever](bug-modbus-slow-write-not-kept-repeats-for-ever.md)
@@ -449,8 +577,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Moved equipment had two writers](bug-moved-equipment-has-two-writers.md)
 - [A gateway on an old copy of its folder forgot a hold](bug-old-gateway-folder-lifts-safety-hold.md)
 - [A gateway wrote to equipment that had been taken from it (mended as far as Modbus allows)](bug-old-gateway-writes-after-a-forced-move.md)
+- [A renamed drive is written its initial values](bug-rename-writes-initial.md)
 - [After coordinators came back on old disks, a gateway took its own write for an override](bug-resume-takes-own-write-for-override.md)
 - [On a slow disk, edited equipment never came back](bug-slow-gateway-disk-locks-out-edited-equipment.md)
+- [A computed value locked a fan out](bug-small-rounding-locks-equipment-out.md)
 - [An override that nobody saw was written over](bug-unseen-override-is-written-over.md)
 - [A gateway with wired equipment kept its cell when its radio died](bug-wired-cell-keeps-a-dead-radio.md)
 - [Wired sensors used up their cell's ration of samples](bug-wired-samples-starve-a-cell.md)
@@ -474,6 +604,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 ### Replication and overload
 
 - [A joining device's part showed applied before it had acted](bug-applied-before-snapshot.md)
+- [A coordinator never started again after a building of one replica had moved to it](bug-coordinator-never-starts-after-a-move.md)
 - [Far coordinators held locks past 30 s](bug-far-coordinators-hold-locks.md)
 - [Fewer replicas kept a dead node](bug-fewer-replicas-keep-the-dead.md)
 - [Following a large bag ran coordinators out of memory](bug-following-a-large-bag-kills-coordinators.md)
@@ -490,6 +621,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A missing newest log file went unnoticed](bug-newest-log-file-missing.md)
 - [Four of five could not found a cluster without coordinator-1](bug-no-founding-without-coordinator-1.md)
 - [Two coordinators that were removed together never learnt it](bug-nodes-removed-together-are-never-told.md)
+- [An old disk at a site led alone, and overwrote the others](bug-old-disk-at-a-site-undoes-commits.md)
 - [An old disk split a grown cluster, and a wiped node never rejoined](bug-old-disk-serves-alone.md)
 - [One error stopped every leader in turn](bug-one-error-stops-every-leader.md)
 - [One room holds a majority](bug-one-room-holds-a-majority.md)
@@ -500,26 +632,39 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`member add` and `apply` moved replicas to a dead coordinator](bug-replicas-move-to-a-dead-node.md)
 - [With two coordinators and one replica, a restarted building waits for the other coordinator](bug-restart-waits-for-the-other-of-two.md)
 - [A coordinator that had been away answered from its old directory](bug-returning-coordinator-answers-from-old-directory.md)
+- [Rough cells miss other time limits](bug-rough-seeds.md)
 - [service-stops-on-bad-days](bug-service-stops-on-bad-days.md)
 - [A building added while a node was dead never started](bug-shard-never-founded.md)
 - [A slow leader kept its building](bug-slow-leader-stays.md)
+- [A lasting match in a rough cell is not served within 30 s](bug-slow-recovery.md)
 - [A coordinator that woke slowly still committed old commands](bug-slow-thaw-commits-a-command-twice.md)
+- [The status calls the only bridge safe to restart](bug-status-calls-the-only-bridge-safe.md)
 - [An error that met every leader's tick left its building without one (partly open)](bug-unblamed-error-leaves-no-leader.md)
 
 ### Security
 
+- [A token could hold under anybody's name](bug-any-owner.md)
+- [A token with an at sign could not override](bug-at-sign-token.md)
 - [A gateway that had left the site could not be revoked](bug-departed-gateway-cannot-be-revoked.md)
 - [Certificates expired with no warning, and were listed as good](bug-expired-certificate-shows-good.md)
+- [A waiting transaction committed after its token had expired](bug-expired-token-still-commits.md)
+- [An extra role took away the right to read units](bug-extra-role-takes-away-units.md)
 - [An `init` that failed halfway said that nothing had changed](bug-failed-init-changes-the-secret-and-exits-2.md)
 - [A new cluster with old secrets repeated nonces](bug-fresh-cluster-repeats-nonces.md)
+- [Two people with one name were one person](bug-identity-by-name.md)
 - [`init` failed on a long gateway name](bug-init-fails-on-long-gateway-name.md)
 - [A minority that led a building denied a new token and building](bug-minority-with-one-leader-denies-a-token-and-a-key.md)
 - [A new cluster on old credentials could repeat downlink nonces](bug-nonces-repeat-after-a-new-founding.md)
+- [A person who was revoked at a site kept a session](bug-person-revoked-at-a-site-keeps-a-session.md)
 - [A renewal did not end the old certificate](bug-renew-without-folder-ends-nothing.md)
 - [A renewal dropped a coordinator's host names](bug-renewal-drops-host-names.md)
+- [A gateway that starts again trusts a revoked coordinator](bug-revocation-gaps.md)
 - [A revocation took the majority away](bug-revoke-costs-the-majority.md)
 - [A revoked gateway came back on a renewal](bug-revoke-misses-unused-renewal.md)
 - [A revoked token still changed things](bug-revoked-token-finishes-request.md)
+- [A revoked token's stream got later outcomes](bug-revoked-token-still-gets-outcomes.md)
+- [A scoped reader sees names from outside the scope](bug-scope-leaks-text.md)
+- [A waiting transaction committed after its session had ended](bug-signed-out-session-still-commits.md)
 - [One device's keys could forge its cell's downlink](bug-stolen-sensor-moves-its-cell.md)
 - [Connections that had not finished their TLS handshake were not counted](bug-tls-handshakes-pass-the-limit.md)
 - [A token could not be revoked by the spelling that made it](bug-token-cannot-be-revoked-as-it-was-spelt.md)
@@ -527,23 +672,33 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 ### Site edits
 
+- [A count with a template's variable in a string was always 0](bug-aggregate-ignores-template-string.md)
+- [Aggregates kept old readings after a swap of names](bug-aggregate-keeps-readings-of-swapped-sensors.md)
 - [`apply` disarmed a safety rule](bug-apply-disarms-safety-rule.md)
 - [`apply` dropped a full bag](bug-apply-drops-a-full-bag.md)
 - [`apply` passed over an edit of `holds` in silence](bug-apply-ignores-bag-edit.md)
 - [An edit lifted a seven-day lock-out without a word](bug-apply-lifts-timed-safety-hold.md)
+- [`apply --building` moved another building's plant](bug-apply-to-one-building-moves-the-others.md)
 - [A borrowed unit ran at its old room's speed](bug-borrowed-unit-drops-hold.md)
+- [`where` skipped a box that two air handlers feed](bug-brick-where-skips-a-box-with-two-feeders.md)
 - [A disable was lost if it came while its zone was being renamed](bug-disable-during-a-rename-is-lost.md)
 - [A disabled rule fired after an edit](bug-disable-lost-when-home-moves.md)
+- [An import dropped alarm limits without a note](bug-ede-alarm-limits-dropped-without-a-note.md)
+- [A maker's EDE export was refused](bug-ede-export-is-refused.md)
 - [A stage that an edit made impossible was tried for ever](bug-edit-strands-a-stage.md)
 - [A rule that was edited got a `missed` for a match that it then served](bug-edited-rule-gets-a-false-missed.md)
 - [A rule that was given a timer got a `missed` for a match that it had tried](bug-edited-rule-with-a-timer-gets-a-false-missed.md)
 - [An edit that `plan` called harmless lifted holds and lost events](bug-harmless-edit-lifts-safety-holds.md)
 - [Removing a device crashed the leader](bug-health-of-a-removed-device.md)
+- [An interlock with a template's variable in a string forbade nothing](bug-interlock-ignores-template-string.md)
+- [An interlock could be removed without `--disarm`](bug-interlock-removed-without-disarm.md)
+- [Moving a building fired an unchanged rule again](bug-moving-a-building-fires-a-rule-again.md)
 - [A unit with a max of 60 was driven to 90](bug-narrowed-range-drives-past-max.md)
 - [A new device showed `ok` on a removed one's word](bug-new-device-inherits-a-removed-ones-health.md)
 - [A hold that waited after then was stranded](bug-owed-hold-escapes-plan.md)
 - [`rouse plan` failed on a large site](bug-plan-fails-on-a-large-site.md)
 - [`plan` judged rules on the clock by the old time zone](bug-plan-goes-by-the-old-time-zone.md)
+- [`plan` hid the firings that follow an upgrade](bug-plan-hides-firings-after-an-upgrade.md)
 - [`plan` named the wrong rules on `health`](bug-plan-misjudges-health-rules.md)
 - [plan did not list a firing that followed a rename](bug-plan-omits-firing-after-rename.md)
 - [A point was removed under a prepared branch](bug-point-removed-under-a-promise.md)
@@ -552,20 +707,33 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Boards with new keys and old flash never joined](bug-rekeyed-board-never-joins.md)
 - [A removed device's part showed applied](bug-removed-device-shows-applied.md)
 - [A new name and cell together dropped a safety hold](bug-rename-and-move-drops-holds.md)
+- [A rename called people for an acknowledged alarm](bug-rename-calls-for-an-acknowledged-alarm.md)
+- [A rename cleared the alarms of its device and rule](bug-rename-clears-a-live-alarm.md)
 - [A rule in another building never fired again after a rename](bug-rename-leaves-stale-copy.md)
 - [A rename lost a committed part](bug-rename-loses-a-commit.md)
 - [A part became pending on hardware that never voted](bug-rename-onto-a-promised-name.md)
 - [A rename made a dead device healthy](bug-rename-revives-a-dead-device.md)
 - [A pending part showed applied after a rename](bug-rename-shows-applied.md)
 - [A renamed building's history and alarms vanished](bug-renamed-building-loses-history.md)
+- [A unit that was put back under another name lost its last command](bug-renamed-device-put-back-loses-its-command.md)
+- [A disabled rule with a `hold` fired when it was renamed](bug-renamed-hold-rule-escapes-disable.md)
+- [A disabled template that was renamed did not cover its new rules](bug-renamed-template-gains-enabled-rules.md)
+- [`replace` disarmed a safety rule unasked](bug-replace-disarms-a-safety-rule-unasked.md)
+- [A replay lost the readings of a renamed sensor](bug-replay-loses-a-renamed-sensor.md)
+- [A replay left out commands to store bags](bug-replay-omits-commands-to-store-bags.md)
+- [A replay split a person's transaction](bug-replay-splits-a-persons-transaction.md)
 - [Rolling back a first `hardware_id` named a unit that does not exist](bug-rollback-of-an-id-names-no-unit.md)
 - [Rolling back a rename let a replaced unit back in](bug-rollback-of-rename-readmits-old-unit.md)
+- [A disabled rule fired when it was renamed with its devices](bug-rule-renamed-with-its-room-escapes-disable.md)
+- [A rule that an edit moves can fire in both homes](bug-slow-move-fires-in-both-homes.md)
 - [A site of 1 MB ran a majority out of heap](bug-small-site-exhausts-coordinators.md)
 - [Swapping two rooms' detectors ended the order that disabled one room's rule](bug-swapped-detectors-end-a-disable.md)
 - [A short disable of a template ended a longer one of its rule](bug-template-disable-ends-longer-disable.md)
 - [A template's name stayed unfilled in a string](bug-template-name-in-string.md)
 - [A unit under a new name repeated nonces](bug-unit-under-a-new-name.md)
 - [Two units that swapped ids across buildings both stopped working](bug-units-swapped-across-buildings.md)
+- [A rule that only watched changed whose hold another rule released](bug-watch-only-rule-redirects-a-release.md)
+- [`where has` dropped a line with no warning](bug-where-has-drops-a-line-without-warning.md)
 
 ### Tests and checks
 

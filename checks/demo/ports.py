@@ -8,7 +8,8 @@ from pathlib import Path
 
 # The system hands these to outgoing connections, and to servers that ask for any port. They come last.
 LOW, HIGH = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-PORTS = sorted([*range(25000, 65536), *range(10000, 25000)], key=lambda port: LOW <= port <= HIGH)
+# Those below 10000 come first, since `rouse demo` and the independent check draw theirs from above, without these claims.
+PORTS = sorted([*range(8200, 10000), *range(25000, 65536), *range(10000, 25000)], key=lambda port: LOW <= port <= HIGH)
 CLAIMS = os.open(Path(tempfile.gettempdir()) / f"rouse-check-ports-{os.getuid()}", os.O_CREAT | os.O_WRONLY, 0o600)
 untried = iter(PORTS)
 
