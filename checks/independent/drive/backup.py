@@ -7,15 +7,27 @@ FORMAT_BYTES = 4
 
 def saved_items(file):
     """[bag, name, value] for each tuple of each store bag and device."""
-    data, at, bags = gzip.decompress(file), FORMAT_BYTES, []
-    while at < len(data):
-        size, at = _varint(data, at)
-        piece, at = data[at : at + size], at + size
+    bags = []
+    for piece in _pieces(file):
         bags += [(bag[1][0], bag.get(2, ())) for bag in _find(piece, 1, 3)]  # page, bags
         bags += [(_fields(device[1][0])[1][0], device.get(3, ())) for device in _find(piece, 2, 5, 3)]  # rest, buildings, devices
     return [
         [name.decode(), *map(_value, fields[1])] for name, entries in bags for entry in entries for fields in _find(entry, 2)
     ]
+
+
+def waiting_items(file):
+    """Those of them that it saves as still waiting after `then`."""
+    parts = [part for piece in _pieces(file) for part in _find(piece, 2, 5, 400, 1)]  # rest, buildings, unfinished stages, parts
+    return [[part[2][0].decode(), *map(_value, fields[1])] for part in parts for op in part.get(3, ()) for fields in _find(op, 3, 2)]
+
+
+def _pieces(file):
+    data, at = gzip.decompress(file), FORMAT_BYTES
+    while at < len(data):
+        size, at = _varint(data, at)
+        yield data[at : at + size]
+        at += size
 
 
 def _find(data, *path):

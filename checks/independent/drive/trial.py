@@ -11,8 +11,9 @@ from drills.annex import Annex
 from drills.desk import Desk
 
 from . import archives
+from .attendant import attend
 from .backlog import Backlog
-from .backup import saved_items
+from .backup import saved_items, waiting_items
 from .campus import Campus
 from .client import Client
 from .clocks import NOTICED_S, Clocks
@@ -52,7 +53,7 @@ class Trial:
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
         self._ordeals = Ordeals(self._faults, self._cluster, record, options.lasting_seconds)
         self._backlog = Backlog(record.entries)
-        self._stop_faults, self._stop_load, self._stop_watching = (threading.Event() for _ in range(3))
+        self._stop_faults, self._stop_load, self._stop_attending, self._stop_watching = (threading.Event() for _ in range(4))
 
     def run(self):
         self._record.note("site", **self._campus.describe())
@@ -61,7 +62,7 @@ class Trial:
         except Stuck as error:
             self._record.note("trouble", what=str(error))
         finally:
-            for stop in (self._stop_faults, self._stop_load, self._stop_watching):
+            for stop in (self._stop_faults, self._stop_load, self._stop_attending, self._stop_watching):
                 stop.set()
             self._cluster.close()
             self._device_logs.close()
@@ -71,6 +72,7 @@ class Trial:
         self._spawn(self._device_logs.follow, self._stop_watching)
         self._cluster.found()
         self._watch_outcomes()
+        self._spawn(attend, self._cluster, self._campus.buildings, self._record, self._stop_attending)
         self._say("every device has joined")
         clients = [self._client(f"client {n}") for n in range(self._options.clients)]
         upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
@@ -231,8 +233,11 @@ class Trial:
         self._record.note("versions", versions=upkeep.versions())
         self._cluster.wait_for("the alarms", self._note_alarms, 30)
         for backup in upkeep.backups:
-            items = [item for item in saved_items(backup["file"]) if item[0].partition("/")[0] in buildings]
-            self._record.note("backup", sent=backup["sent"], t=backup["t"], items=items)
+            items, waiting = (
+                [item for item in read(backup["file"]) if item[0].partition("/")[0] in buildings] for read in (saved_items, waiting_items)
+            )
+            self._record.note("backup", sent=backup["sent"], t=backup["t"], items=items, waiting=waiting)
+        self._stop_attending.set()
         # What devices do for a restore is no transaction's. A sensor also takes brief locks at rest, so the record ends between those.
         wait_until("every lock to end", lambda: self._device_logs.close_if(self._backlog.has_no_lock), 30)
         self._say("restoring the last backup")

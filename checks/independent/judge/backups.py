@@ -2,7 +2,8 @@
 
 from collections import Counter
 
-from .history import Unjudged
+from .history import CLOCK_SLACK_S, Unjudged
+from .stages import stages_wait_since
 
 
 def whole_backup(history):
@@ -27,15 +28,29 @@ def whole_backup(history):
 
 
 def exact_restore(history):
-    """After a restore, the store bags hold what the backup has, and nothing else."""
+    """After a restore, the store bags hold what the backup has, and nothing else. What waited after `then` waits again, unseen."""
     if not history.all("backup") or not history.all("stock taken"):
         raise Unjudged("no backup was restored")
     restored = Counter((entry["bag"], *pair) for entry in history.all("restored") for pair in entry["tuples"])
     for backup in history.all("backup")[-1:]:
         saved = Counter(tuple(item) for item in backup["items"] if item[0] not in history.site["devices"])
+        waiting = Counter(tuple(item) for item in backup.get("waiting", ()) if item[0] not in history.site["devices"])
+        yield from _wrongly_waiting(history, backup, saved, waiting)
+        saved -= waiting
         for item in (saved - restored) + (restored - saved):
             if not item[0].endswith("/health"):
                 yield f"the backup has {item} {saved[item]} times, and its restore {restored[item]} times"
+
+
+def _wrongly_waiting(history, backup, saved, waiting):
+    """The backup's word is checked against the record: when was each tuple that stands after `then` put?"""
+    staged = {item for commit in history.commits for _, op, item in commit.later if op == "put"}
+    for item in waiting:
+        if item not in staged or item not in saved or any(put.known < backup["sent"] for put in history.writers.get(item, ())):
+            yield f"the backup of {backup['sent']:.3f} has {item} as waiting after `then`, which it was not"
+    for item in staged & saved.keys() - waiting.keys() if backup["sent"] > stages_wait_since(history) else ():
+        if all(put.decided > backup["t"] + CLOCK_SLACK_S for put in history.writers.get(item, ())):
+            yield f"{item} still waited after `then` at {backup['t']:.3f}, and the backup does not say so"
 
 
 def _is_counted(history, item):

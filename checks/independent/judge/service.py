@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 
 from .history import moment
+from .superseded import supersessions
 
 SERVED_SHARE = 0.9
 RULE_DEADLINE_S = 5
@@ -12,18 +13,23 @@ REJOINS_WITHIN_S = 5
 
 
 def stretches(history):
-    """(stretch, the waits of the rooms' presses in it, shortest first). A wait runs to the commit's decision."""
+    """(stretch, the waits of the rooms' presses in it, shortest first). A wait runs to its decision."""
     presses = [(entry["sent"], item) for item, entry in history.stimuli.items() if item[0].endswith("/button")]
     for stretch in history.all("stretch"):
         yield stretch, sorted(
-            min((commit.decided for commit in history.firings.get(item, ())), default=math.inf) - sent
+            _decided(history, item) - sent
             for sent, item in presses
             if stretch["start"] <= sent <= stretch["t"] - RULE_DEADLINE_S / 2
         )
 
 
+def _decided(history, press):
+    """When it committed, or a newer `safety` put rightly ended it."""
+    return min((commit.decided for commit in history.firings.get(press, ())), default=supersessions(history).ended.get(press, math.inf))
+
+
 def keeps_serving(history):
-    """Through a cut, slow nodes or an upgrade, and soon after an outage, nine in ten presses commit within the deadline."""
+    """Through a cut, slow nodes or an upgrade, and soon after an outage, nine in ten presses are decided within the deadline."""
     for stretch, waits in stretches(history):
         served = sum(wait <= RULE_DEADLINE_S for wait in waits)
         if not waits or served < SERVED_SHARE * len(waits):
@@ -42,7 +48,7 @@ def rules_resume(history):
             device = lines[0].split()[1]
             if device.endswith("/button") and not any(back["t"] <= t <= due for t in tried[rule]):
                 for line, item in history.device_items(device, "publish"):
-                    if line["t"] < back["t"] and all(commit.decided > due for commit in history.firings.get(item, ())):
+                    if line["t"] < back["t"] and _decided(history, item) > due:
                         yield f"{item} waited for {rule} after {back['what']}, from {back['t']:.3f} until after {due:.3f}"
                         break
 

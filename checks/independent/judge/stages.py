@@ -1,15 +1,22 @@
 """What stands after `then`. Each later op is carried out by a follow-up, which other promises take as a commit."""
 
 import math
+import re
 from collections import Counter, defaultdict
 
 from .history import CLOCK_SLACK_S
+from .holds import VERSION_SPREADS_S
+from .reports import open_alarms
 
 WAIT_FOR_STAGE_S = 25
+NAMED_COMMIT = re.compile(r"its part of ([^\s,]+)")
 
 
 def then_order(history):
-    """A later stage acts once, after the earlier ones are applied and before any newer command; or it is superseded."""
+    """A later stage acts once, after the earlier ones are applied and before any newer command; or it is superseded.
+
+    What stands behind a superseded command waits until that one's alarm `dropped` is acknowledged, and is then carried out.
+    """
     follow_ups, commands = defaultdict(list), defaultdict(list)
     for commit in history.commits:
         if commit.follows:
@@ -20,6 +27,7 @@ def then_order(history):
     superseded = {report["body"].get("follows") for report in history.reports if report["body"]["reason"] == "superseded"}
     for name in follow_ups.keys() - history.by_name.keys():
         yield f"{follow_ups[name][0]} follows no commit"
+    stoppers = set()
     for commit in history.commits:
         if commit.later or commit.name in follow_ups:
             owed = Counter((op, item) for _, op, item in commit.later)
@@ -30,7 +38,34 @@ def then_order(history):
                 if not (commit.name in superseded and any(_may_supersede(history, c, commit) for c in commands[item[:2]])):
                     yield f"{item} was neither carried out nor rightly superseded, after {commit}"
             yield from _early_stages(history, commit, follow_ups[commit.name])
+            for stage, op, item in commit.later:
+                behind = {(verb, other) for at, verb, other in commit.later if at > stage}
+                if behind and not done[op, item]:  # No value is written twice, so another one took its place.
+                    stoppers.add((commit.name, item[0]))
+                    yield from _unbidden(history, commit, item, [each for each in follow_ups[commit.name] if behind & set(each.ops)])
+    for alarm in [entry["alarm"] for entry in history.all("acknowledge")] + open_alarms(history):
+        if alarm["kind"] == "dropped" and _part_of(alarm) not in stoppers:
+            yield f"no stage stood behind a superseded command there, and there is the alarm {alarm}"
     yield from _late_commands(history)
+
+
+def _part_of(alarm):
+    return next(iter(NAMED_COMMIT.findall(alarm["text"])), None), alarm["subject"]
+
+
+def _unbidden(history, commit, item, follow_ups):
+    """An acknowledgement whose answer was lost may have arrived, so the first that was sent counts."""
+    asked = [entry["sent"] for entry in history.all("acknowledge") if _part_of(entry["alarm"]) == (commit.name, item[0])]
+    for follow_up in follow_ups:
+        if commit.decided > stages_wait_since(history) and follow_up.decided < min(asked, default=math.inf) - CLOCK_SLACK_S:
+            yield f"{follow_up} went on behind the superseded {item}, whose alarm was acknowledged at {asked}"
+
+
+def stages_wait_since(history):
+    """Up to 0.4.0 they waited neither behind a superseded command nor after a restore."""
+    if versions := history.all("cluster version"):
+        return min((entry["t"] for entry in versions if entry["version"] >= 5), default=math.inf) + VERSION_SPREADS_S
+    return history.guarded + VERSION_SPREADS_S if history.all("upgrade") else -math.inf
 
 
 def _may_supersede(history, newer, commit):
