@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.coordinator.recovery.RecoveryOrders;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Backup;
@@ -82,6 +83,22 @@ class FormerBuildingTest {
         site.waitS(5);
 
         assertThat(site.audit(1, "east")).isNotEmpty().containsAll(earlier);
+    }
+
+    @Test
+    @KnownBug(name = "backup-omits-former-buildings-alarms", failsWith = "the former buildings that were restored")
+    void aClusterWithASiteOfItsOwnGetsAFormerBuildingThatItNeverHad() {
+        site.cluster.await(site.cluster.submit(1, "east", "warm", "none east/notes (1); alarm \"too warm\""));
+        site.apply(1, Sites.of(1, ""));
+        List<BackupPiece> backup = site.backUp(1);
+        site.cluster.startAgainFrom(TestCluster.ADMIN_SECRET);
+        site.apply(1, Sites.of(1, ""));
+
+        site.restore(1, backup);
+
+        assertThat(site.cluster.node(1).formerBuildings())
+                .as("the former buildings that were restored")
+                .contains("east");
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.BackupPiece;
@@ -109,6 +110,24 @@ class ProvenRecordsTest {
 
         disk.delete(Disk.Lane.BULK, "other", failure -> {});
         site.waitS(60);
+        assertThat(ask(site, trend).getNotFound()).contains("no trend").doesNotContain("missing");
+    }
+
+    @Test
+    @KnownBug(name = "full-disk-deletes-records", failsWith = "trends are missing")
+    void aLoneMemberKeepsItsTrendsThroughAFullDisk() {
+        TestOperator site = worked(1);
+        SimulatedDisk disk = site.cluster.disk(1);
+        disk.append(Disk.Lane.BULK, "other", List.of(ByteBuffer.allocate(40 << 20)), failure -> {});
+        site.waitS(1);
+        disk.setCapacityBytes(disk.usedBytes() + (900 << 10));
+        site.waitS(120);
+        disk.delete(Disk.Lane.BULK, "other", failure -> {});
+        site.waitS(60);
+
+        ShardRequest trend = ShardRequest.newBuilder()
+                .setTrend(TrendQuery.newBuilder().setName("b1/former.ppm"))
+                .build();
         assertThat(ask(site, trend).getNotFound()).contains("no trend").doesNotContain("missing");
     }
 
