@@ -49,3 +49,4 @@ If every gateway's disk is lost too, a restore is as it was before.
 **Tests.** The cases on clocks in `BackupContentsTest`, and `HighWaterTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
 `rightClocksRepeatNothingThoughTheBackupsTermsHadOutrunThem` guards the fix for right clocks, and `anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff` is case 2.
 `aSecondRestoreGoesOnOnceTheClocksHavePassedABackupsWrongDate` is the case that only the gateways mend.
+`aBackupFromBeforeTheClocksWentWrongPassesTheirEpochThoughTheGatewaysDisksAreLost` is expected to fail.

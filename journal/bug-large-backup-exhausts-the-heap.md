@@ -15,3 +15,4 @@ fill the heap, or a site that `apply` would refuse on twice the heap. All of tha
 **Not covered.** The check is of one node's heap and one building at a time. Several buildings that each fit may still not fit one coordinator together.
 
 **Tests.** `LargeBackupTest`.
+Its `buildingsThatEachFitButNotTogetherAreRefused` is expected to fail.

@@ -4,4 +4,5 @@
 
 **What goes wrong.** A resume, or an edit of a device's points or keys, drops its untaken events and brief holds.
 
-**Fix.** None: it is open, and no directed test shows it.
+**Fix.** None: it is open.
+`RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPause` is expected to fail.

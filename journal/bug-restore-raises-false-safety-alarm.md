@@ -11,3 +11,4 @@
 **Cost.** Such a rule's `blocked` can come 10 s later in that pause. A building that is loaded over 10 s after another can still cause the false alarm, but no firing.
 
 **Tests.** `RestoredRulesTest.whatABagHoldsUntilItIsLoadedCallsNobody`.
+`aBuildingThatIsLoadedLongAfterAnotherCallsNobody`, with a load that is 20 s late, is expected to fail.

@@ -17,3 +17,4 @@ It [denies no token or building](bug-minority-with-one-leader-denies-a-token-and
 **Cost.** A wrong token or building gets 503 from a node that is cut off. Beside a node of 0.2.0, any change of the directory is a moment of doubt.
 
 **Tests.** `ReturningNodeTest`, `ReadersTest.aNodeThatMayLackABuildingDisablesNoTemplateAndReadsNoHealth`.
+`ReturningNodeTest.aMinorityThatLeadsEveryBuildingThatItKnowsDoubtsItsList` is expected to fail.

@@ -4,4 +4,5 @@
 
 **Showed.** Trends lacked 2,966 values and did not say so. 89 of them came after the clock was put right.
 
-**Fix.** None: it is open, and no directed test shows it.
+**Fix.** None: it is open.
+`SeededTrendsTest.aReadingThatWasLoggedWhileTheClocksWereAheadStaysInItsTrend` is expected to fail. No test shows the values that were missing from after the correction.

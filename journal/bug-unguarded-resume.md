@@ -4,4 +4,5 @@
 
 **What goes wrong.** After a restore, devices that would wait for each other join regardless of their interlock, with an alarm.
 
-**Fix.** None: it is open, and no directed test shows it.
+**Fix.** None: it is open.
+`InterlockEditsTest.devicesThatWouldWaitForEachOtherAfterARestoreBreakNoInterlock` is expected to fail: the lamp goes out while the fan runs.

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,12 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.site.SiteFiles;
@@ -110,6 +113,38 @@ class LargeBackupTest {
 
         assertThat(read(site.backUp(1)).checkWhole().getBuildings(0).getDevicesCount())
                 .isGreaterThan(300);
+    }
+
+    @Test
+    @KnownBug(name = "large-backup-exhausts-the-heap", failsWith = "Expecting code to raise a throwable")
+    void buildingsThatEachFitButNotTogetherAreRefused() throws IOException {
+        assertThat(read(withTenMegabytesEach(1)).checkWhole().getBuildingsList())
+                .hasSize(1);
+
+        assertRefused(withTenMegabytesEach(3));
+    }
+
+    /** The backup of a lone coordinator, with tuples added that take that much heap. */
+    private static List<BackupPiece> withTenMegabytesEach(int buildings) {
+        List<BackupPiece> pieces = new ArrayList<>(new TestOperator(1, 1, buildings).backUp(1));
+        Backup.Builder rest = pieces.remove(pieces.size() - 1).getRest().toBuilder();
+        Tuple note = Tuple.of(Value.of("x".repeat(200)));
+        long id = 0;
+        for (BuildingImage.Builder image : rest.getBuildingsBuilderList()) {
+            for (long bytes = 0; bytes < 10 << 20; bytes += 500L * note.heapBytes()) {
+                StorePage.Bag.Builder bag = StorePage.Bag.newBuilder().setName(image.getBuilding() + "/notes");
+                for (int count = 0; count < 500; count++) {
+                    bag.addEntries(Protos.data(new Entry(++id, note)));
+                }
+                pieces.add(page(StorePage.newBuilder()
+                        .setBuilding(image.getBuilding())
+                        .setNumber(image.getPages())
+                        .addBags(bag)));
+                image.setPages(image.getPages() + 1);
+            }
+        }
+        pieces.add(BackupPiece.newBuilder().setRest(rest).build());
+        return pieces;
     }
 
     private static boolean isAdmitted(Map<String, String> files) {

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.site.Place;
 
 /** A node that may have missed a change of the directory denies nothing from its copy, and passes no part of the site for the whole. */
 class ReturningNodeTest {
@@ -46,6 +48,33 @@ class ReturningNodeTest {
 
         assertThat(five.put(5, "b7", "first").getUnavailable()).contains("may lack the latest site");
         assertThatThrownBy(() -> five.cluster.node(5).token("a new one")).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    @KnownBug(name = "returning-coordinator-answers-from-old-directory", failsWith = "doubts its list of buildings")
+    void aMinorityThatLeadsEveryBuildingThatItKnowsDoubtsItsList() {
+        TestOperator five = new TestOperator(5, 3, 6);
+        String kept = five.buildingOn(4, 5);
+        five.apply(1, Sites.of(kept + "/gw,\n", "", "", "bag " + kept + "/notes\n"));
+        five.waitS(5);
+        List.of(4, 5).forEach(node -> five.cluster.places.put(TestCluster.name(node), new Place("away", "room")));
+        five.cluster.linesDown.add("away");
+        five.waitS(10);
+        five.commit(5, kept, "served");
+
+        var unused = five.cluster
+                .node(1)
+                .apply(
+                        Sites.of(kept + "/gw,\nb7/gw,\n", "", "", "bag " + kept + "/notes\nbag b7/notes\n"),
+                        "ann",
+                        "a test");
+        five.cluster.runUntil(() -> five.cluster.node(1).buildings().contains("b7"), 60);
+        five.waitS(10);
+
+        assertThat(five.cluster.node(5).buildings()).containsExactly(kept);
+        assertThat(five.cluster.node(5).mayLackBuildings())
+                .as("doubts its list of buildings")
+                .isTrue();
     }
 
     @Test

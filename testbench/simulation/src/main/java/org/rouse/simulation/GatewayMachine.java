@@ -115,4 +115,8 @@ final class GatewayMachine extends SimulatedNode {
             }
         }
     }
+
+    void wipeDisk() {
+        marks = new byte[0];
+    }
 }

@@ -420,6 +420,10 @@ public final class SimulatedCampus implements Cluster {
         gateways.values().forEach(SimulatedNode::revive);
     }
 
+    void wipeGatewayDisks() {
+        gateways.values().forEach(GatewayMachine::wipeDisk);
+    }
+
     void powerDevicesOn() {
         cells.values().forEach(cell -> cell.devices().powerOn());
     }

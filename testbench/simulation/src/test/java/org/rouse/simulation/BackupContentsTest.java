@@ -16,6 +16,7 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.Backups;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
@@ -268,6 +269,25 @@ class BackupContentsTest {
         assertServesAfterRestoring(early);
 
         assertThat(termOfACommit()).isGreaterThan(term);
+    }
+
+    @Test
+    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the restore")
+    void aBackupFromBeforeTheClocksWentWrongPassesTheirEpochThoughTheGatewaysDisksAreLost() {
+        byte[] early = shop.backUp();
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        shop.assertServes();
+        long term = termOfACommit();
+        shop.campus.wipeGatewayDisks();
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(Duration.ofDays(-40));
+
+        shop.restore(early);
+        shop.resume();
+
+        assertThat(termOfACommit()).as("the term after the restore").isGreaterThan(term);
+        shop.assertServes();
     }
 
     @Test

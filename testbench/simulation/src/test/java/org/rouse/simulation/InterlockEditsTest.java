@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -189,6 +190,23 @@ class InterlockEditsTest {
         shop.commit(LIGHT + "; then; " + RUN);
 
         assertThat(shop.alarms("b1")).containsOnlyOnce("unguarded");
+    }
+
+    @Test
+    @KnownBug(name = "unguarded-resume", failsWith = "the outputs while the fan runs")
+    void devicesThatWouldWaitForEachOtherAfterARestoreBreakNoInterlock() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(
+                "bag b1/purges", NEVER + "never idle; b1/fan (\"speed\", 0); b1/lamp (\"on\", 2); end\nbag b1/purges"));
+        byte[] backup = shop.backUp();
+        shop.commit(LIGHT + "; then; " + RUN);
+        shop.campus.fault(FaultLine.Target.DEVICE, "b1/fan", Action.JAM, true);
+
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(shop.outputs()).contains("b1/fan (\"speed\", 80)");
+        assertThat(shop.outputs()).as("the outputs while the fan runs").doesNotContain("b1/lamp (\"on\", 0)");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.record.FaultLine.Target;
@@ -295,6 +297,26 @@ class RestoredDevicesTest {
 
         assertThat(shop.node().buildings()).containsExactly("b1");
         assertThat(shop.moves()).isEqualTo(moves);
+    }
+
+    @Test
+    @KnownBug(name = "rejoin-drops-events", failsWith = "the bag after the resume")
+    void anEventThatNobodyHasTakenOutlastsAPause() {
+        String points = requireNonNull(shop.files().files().get(SiteFiles.POINTS));
+        SiteFiles withButton = shop.edited(
+                points,
+                points.replace("\n", ",\n").replace("momentary,", "momentary,expires_s")
+                        + "b1/co2,press,event,number,,,never\n");
+        shop.apply(withButton);
+        shop.reinstall(withButton, "b1/co2");
+        shop.sample("b1/co2", "press", 7);
+        shop.pass(300);
+        assertThat(shop.tuples("b1/co2")).contains("(\"press\", 7)");
+
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        shop.resume();
+
+        assertThat(shop.tuples("b1/co2")).as("the bag after the resume").contains("(\"press\", 7)");
     }
 
     private void loseAndRestore() {

@@ -3,17 +3,25 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.recovery.BackupReader;
+import org.rouse.coordinator.recovery.Backups;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.scenario.Fault.Action;
@@ -198,6 +206,47 @@ class RestoredRulesTest {
         shop.resume();
 
         assertThat(shop.tuples("b2/notes")).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(name = "restore-raises-false-safety-alarm", failsWith = "the alarms of a rule that never matched")
+    void aBuildingThatIsLoadedLongAfterAnotherCallsNobody() {
+        shop.commit("put b1/fan (\"speed\", 5)");
+        shop.apply(shop.edited("bag b1/purges\n", """
+                bag b1/purges
+                rule idle; priority safety; when; rd b2/valve ("open", 0); rd b1/fan ("speed", 0); do; put b2/valve ("open", 1); put b2/notes (1); end
+                """));
+        byte[] backup = shop.backUp();
+        loseFor(Duration.ZERO);
+
+        BackupReader reader = new BackupReader(new ByteArrayInputStream(backup));
+        shop.await(new Backups(loadingLate("b1", 20_000_000))
+                .restore(
+                        new BackupReader(new ByteArrayInputStream(backup)).checkWhole(),
+                        () -> CompletableFuture.completedFuture(reader.next()),
+                        "ann",
+                        shop.clock.wallUs()));
+        shop.pass(3);
+        shop.resume();
+
+        assertThat(shop.tuples("b2/notes")).isEmpty();
+        assertThat(shop.alarms("b2"))
+                .as("the alarms of a rule that never matched")
+                .doesNotContain("blocked", "missed");
+    }
+
+    /** A node whose order to complete this building's load is that long on its way. */
+    private Coordinator loadingLate(String building, long delayUs) {
+        Coordinator node = shop.node();
+        return (Coordinator) Proxy.newProxyInstance(
+                Coordinator.class.getClassLoader(), new Class<?>[] {Coordinator.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("request")
+                            && building.equals(arguments[0])
+                            && ((ShardRequest) arguments[1]).getMend().hasLoad()) {
+                        return shop.clock.after(delayUs, new FutureTask<>(() -> method.invoke(node, arguments)));
+                    }
+                    return method.invoke(node, arguments);
+                });
     }
 
     private void disable(String rule, long forMs) {

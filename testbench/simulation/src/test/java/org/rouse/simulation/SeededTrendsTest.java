@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -29,6 +30,7 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.scenario.Stimulus;
 import org.rouse.simulation.play.Play;
 import org.rouse.tuples.Value;
 
@@ -132,6 +134,63 @@ class SeededTrendsTest {
         assertThat(rows(shop, "b1/co2.ppm", sinceUs))
                 .extracting(row -> row.hasValue() ? Protos.value(row.getValue()).toString() : "gap")
                 .containsExactly("999", "gap", "999");
+    }
+
+    @Test
+    @KnownBug(name = "trends-under-a-clock-that-was-ahead", failsWith = "the trend once the clocks are right")
+    void aReadingThatWasLoggedWhileTheClocksWereAheadStaysInItsTrend(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        long sinceUs = shop.clock.wallUs();
+        shop.stepClocks(Duration.ofDays(40));
+        shop.sample("b1/co2", "ppm", 777);
+        assertThat(readings(shop, sinceUs)).contains(Value.of(777));
+
+        shop.stepClocks(Duration.ofDays(-40));
+        shop.pass(60);
+
+        assertThat(readings(shop, sinceUs))
+                .as("the trend once the clocks are right")
+                .contains(Value.of(777));
+    }
+
+    @Test
+    @KnownBug(name = "restless-sensor-loses-readings", failsWith = "the trend once the allowance is spent")
+    void aSensorThatChangesFiveTimesASecondLosesNoReading(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        long earlyUs = shop.clock.wallUs();
+        List<Value> early = flutter(shop, 500, 50);
+        flutter(shop, 0, 500);
+        assertThat(readings(shop, earlyUs)).containsAll(early);
+        for (int round = 0; round < 40; round++) {
+            flutter(shop, 0, 500);
+        }
+
+        long lateUs = shop.clock.wallUs();
+        List<Value> late = flutter(shop, 600, 50);
+        flutter(shop, 0, 500);
+        shop.pass(120);
+
+        assertThat(readings(shop, lateUs))
+                .as("the trend once the allowance is spent")
+                .containsAll(late);
+    }
+
+    private static List<Value> flutter(Workshop shop, int first, int count) {
+        List<Value> values = LongStream.range(first, first + count)
+                .<Value>mapToObj(Value::of)
+                .toList();
+        for (Value value : values) {
+            shop.campus.cell("b1/gw").devices().stimulate(new Stimulus(1, 0, "b1/co2", "ppm", value, List.of()));
+            shop.passMs(200);
+        }
+        return values;
+    }
+
+    private static List<Value> readings(Workshop shop, long sinceUs) {
+        return rows(shop, "b1/co2.ppm", sinceUs).stream()
+                .filter(TrendRow::hasValue)
+                .map(row -> Protos.value(row.getValue()))
+                .toList();
     }
 
     private void act(Workshop shop, SplittableRandom random, int step) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.knownbugs.KnownBug;
 
 class ModbusColumnsTest {
     @Test
@@ -153,6 +154,13 @@ class ModbusColumnsTest {
         assertThat(SiteLoader.load(files(deviceColumns, deviceCells, pointColumns, pointCells))
                         .warnings())
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "misleading-lookups", failsWith = "Expecting code to raise a throwable")
+    void aUnitUnderAHeadingThatNoPatternFitsIsAMistake() {
+        assertThatThrownBy(() -> SiteLoader.load(files("Follower ID", "7", "note", "x")))
+                .hasMessageContaining("modbus_unit");
     }
 
     @Test
