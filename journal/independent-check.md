@@ -607,3 +607,19 @@ token's end, since a stream looked at its token only every 250 ms. It now also l
 In 74105 all clocks were 40 days ahead from 42 s to 100 s, and two coordinators' had been ahead briefly before. Once they were right, the trends lacked 2,966 values of 30 s to 108 s, and did not say `incomplete`.
 `TrendRecorder` dates a sample by its leader's clock, and `TrendSearch.answer` ends every search at the present, whatever `until` asks for. So, by reading, the samples are on disk, hidden until
 their wrong date comes, and would then show among that day's true ones. That was not tried. Nor is it known why 89 of the missing values are from over 2 s after the clocks were set right. It is not mended.
+
+## Superseded firings, and stages that wait for a person
+
+After [a waiting command](bug-waiting-command-undoes-safety-put.md) and [a superseded stage](bug-comfort-supersedes-a-safety-stage.md) were mended, CI's run failed 5 of 51 checks. Somebody who had
+written neither fix read the record. Each of three unserved presses was 0.1 to 1.7 s older than a `safety` put to its rule's output. Two stages stood behind superseded commands, with their alarms. Rouse was right each time.
+
+| it demanded | it demands |
+|---|---|
+| No firing is `superseded`, and each press fires. | Each such record has a match of its own that never fires, and a committed `safety` put of another value to that output since the match began. `keeps-serving` and `rules-resume` time that record as they time a commit. |
+| Stages go on behind a superseded command. | They go on after the driver has acknowledged that part's `dropped`, and no sooner. No other part has that alarm. |
+| A restore shows all of the backup's tuples. | It shows all but those that waited after `then`. The record's follow-ups must agree on which those were. |
+
+The driver acknowledges under load, a second after it sees the alarm. Left to the end, a stage would keep its points from other commands for 25 s.
+
+Two cases accept a put that is older than the press. Both [were chosen](bug-waiting-rule-undoes-safety.md) for waits behind a hold, and now reach every wait: an event that is queued behind a rightly
+superseded one, and a put that stands in another building through an outage of all coordinators. Both lose a press to the safe side, with a record. Dating each queued event would remove most of the first.

@@ -1,4 +1,7 @@
-"""Firings that a `safety` put has ended. Each such record needs a match of its own, and a put that can have come after that."""
+"""Firings that a `safety` put has ended. Each such record needs a match of its own, and a put that can have come after that.
+
+docs/guide/plant-safety.md names two cases in which the put may be the older: see `_queued_behind` and `_unordered_puts`.
+"""
 
 import functools
 import itertools
@@ -6,7 +9,7 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .history import CLOCK_SLACK_S, moment
+from .history import CLOCK_SLACK_S, TIMER_SLACK_S, moment
 from .lines import LINE
 
 NAMED_EVENT = re.compile(r'it was for \("\w+", (\d+)\)')
@@ -20,7 +23,7 @@ class Supersessions:
 
 @functools.lru_cache(maxsize=1)
 def supersessions(history):
-    found, used, puts = Supersessions(), set(), _safety_puts(history)
+    found, used, heads, puts = Supersessions(), set(), {}, _safety_puts(history)
     bodies = {body["txn"]: body for report in history.reports if (body := report["body"])["reason"] == "superseded"}
     for body in sorted(bodies.values(), key=lambda body: moment(body["decided"])):
         lines, told = history.site["rules"].get(body.get("rule")), moment(body["decided"])
@@ -30,12 +33,31 @@ def supersessions(history):
         causes = [(decided, value) for output in outputs for decided, value in puts[output] if decided <= told + CLOCK_SLACK_S]
         for match in _waiting_matches(history, body, told, used):
             began = history.stimuli[match[0]]["sent"]
-            if any(began <= decided + CLOCK_SLACK_S and value != match[-1][2] for decided, value in causes):
+            newer = {value for decided, value in causes if began <= decided + CLOCK_SLACK_S} | _unordered_puts(history, body, match[0], causes)
+            if newer - {match[-1][2]} or _queued_behind(heads, body, began):
+                if not NAMED_EVENT.search(body.get("detail") or ""):
+                    heads[body["rule"], body["bag"]] = told
                 used.add(match[0])
                 found.ended.update(dict.fromkeys(match, told))
                 found.rightful.add(body["txn"])
                 break
     return found
+
+
+def _queued_behind(heads, body, began):
+    """Whether it names an event that was already queued when the firing before it was rightly superseded."""
+    ended = heads.get((body["rule"], body["bag"]))
+    return ended is not None and began <= ended + CLOCK_SLACK_S and bool(NAMED_EVENT.search(body.get("detail") or ""))
+
+
+def _unordered_puts(history, body, item, causes):
+    """The values of those that stood in another building when the coordinators went down, while the match already waited."""
+    if body["bag"].partition("/")[0] == item[0].partition("/")[0]:
+        return set()
+    began, told = history.stimuli[item]["sent"], moment(body["decided"])
+    cuts = [o["start"] for o in history.all("outage") if o["of"] == "coordinators" and began - TIMER_SLACK_S <= o["start"] <= told]
+    commands = [c for c in history.commits if not c.follows and any(put[0] == body["bag"] for put in c.items("put"))] if cuts else []
+    return {value for decided, value in causes for cut in cuts if not any(decided < c.decided and c.known < cut for c in commands)}
 
 
 def _safety_puts(history):

@@ -50,12 +50,33 @@ class Presses(Case):
         self.supersede(12.2)
         self.breaks("explicit-result")
 
-    def test_a_press_after_the_put_must_be_served(self):
+    def test_a_firing_for_a_press_after_the_put_is_not_superseded(self):
         command(self.story, 11)
         self.story.sense(11.5, "b/button", "press", 21)
         self.supersede()
         self.supersede(12.1)
         self.breaks(*FORGOTTEN)
+
+    def test_a_newer_press_goes_with_it_only_if_it_was_queued_by_then(self):
+        for pressed, broken in ((11.5, ()), (12.05, FORGOTTEN)):
+            self.setUp()
+            command(self.story, 11)
+            self.story.sense(pressed, "b/button", "press", 21)
+            self.supersede()
+            self.supersede(12.1, detail='it was for ("press", 21)')
+            self.breaks(*broken)
+
+    def test_an_older_put_counts_only_if_it_stood_in_an_outage_that_the_press_waited_through(self):
+        for start, is_replaced, broken in ((10.5, False, ()), (7, False, FORGOTTEN), (13, False, FORGOTTEN), (10.5, True, FORGOTTEN)):
+            self.setUp()
+            command(self.story, 6)
+            if is_replaced:
+                self.story.commit("lesser", 8, 8.1, ("put", VENT, "position", 11))
+                self.story.device(8.2, VENT, "act", "position", 11)
+                self.story.final[VENT] = [["position", 11]]
+            self.story.note("outage", start + 0.5, start=start, of="coordinators", cells=None)
+            self.supersede()
+            self.breaks(*broken)
 
     def test_a_superseded_press_must_not_fire_later(self):
         command(self.story, 11)
@@ -85,6 +106,8 @@ class Readings(Case):
 
     def test_one_from_after_it_does_not(self):
         command(self.story, 9)
+        self.breaks(*FORGOTTEN)
+        self.story.note("outage", 11, start=10.5, of="coordinators", cells=None)  # One building keeps its own order.
         self.breaks(*FORGOTTEN)
 
     def test_the_next_reading_must_fire(self):
