@@ -18,3 +18,7 @@ was silent too, and the rule then committed twice for one match (`once-a-match`)
 a `safety` rule fires and says that it may be a repeat. Any other records that it may have missed a match.
 
 **Test.** `DeadDetectorTest`.
+
+## Still open
+
+If the second detector trips 0.9 s after the first, which has died meanwhile, the rule has no second record. At 1.5 s it fires again. `DeadDetectorTest` has the expected failure.

@@ -21,3 +21,7 @@ and judging the record without its faults, gave the same finding in 7 of 64 seed
 ## What else those seeds found
 
 Three of the 200 failed `no-false-miss`: [a skipped break kept a vote](bug-vote-on-a-skipped-reading.md#a-skipped-break-kept-a-vote). Eight failed `shown-in-time` even with the faults on record; in those that were read, a part showed as pending for 5.1 to 5.6 s. That is not traced.
+
+## Still open
+
+A member that leads straight after a snapshot drops a pending brief hold with a shared start, as after a real outage. `LeaderFromSnapshotTest` has the expected failure.

@@ -18,3 +18,7 @@ however late it hears. A brief hold whose part is still pending is no longer for
 **Not covered.** Firmware of 0.2.0 does not report, and no shard can tell without that. Nor does a device whose backlog is full.
 
 **Tests.** `LateHoldTest`.
+
+## Still open
+
+A fan with a full backlog gets its hold while the coordinators are paused. The hold is then unlisted while it drives the output. `LateHoldTest` has the expected failure.

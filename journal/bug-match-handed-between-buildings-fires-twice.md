@@ -37,3 +37,7 @@ An earlier version of this entry ruled dating out, because "the error is a messa
 **What is left.** The date of a decision travels only with its first word. If that is lost, the share counts from when its building hears. A leader of 0.3.0 tells no time.
 
 **Tests.** `HalfShownTest`, `PeerClockTest`.
+
+## Still open
+
+With the first word lost, one match commits twice. `HalfShownTest` has the expected failure.

@@ -20,3 +20,7 @@ but its successor would then take the alarm back for that second.
 **Left.** By the code, and not tested: a wait is not logged in a paused shard, or for a part that was proposed more than 5 s before the last entry of a leader that never committed it.
 
 **Tests.** `EarlyOverdueTest`.
+
+## Still open
+
+A leader that has a slow commit only from a snapshot does not date it, and shows it `overdue` 10 s after the commit. Two tries with a paused shard showed nothing early. `InheritedOverdueTest` has the expected failure.

@@ -9,3 +9,7 @@
 **Cost.** Setting the clock forward has sensors asked once more. If both clocks stand still, nothing on the machine can tell.
 
 **Tests.** `LateDecisionTest`.
+
+## Still open
+
+A leader whose clocks both stand still for 3 s commits on a vote from before. `LateDecisionTest` has the expected failure.

@@ -9,3 +9,7 @@
 **Fix.** The holds of a stage count from [one start](shared-starts.md), which radio protocol 4 carries. One that comes after its end is `dropped`. A command with no time that comes after its stage's hold is applied and reported.
 
 **Tests.** `HeldTogetherTest`, `SharedStartTest`, `TimedPartsTest`, `SeededStartsTest`, and the check `held-together` in every seeded run.
+
+## Still open
+
+A valve that loses power for a second closes at its boot, and its pump runs on for 7 s. `HeldTogetherTest` has the expected failure.

@@ -23,3 +23,7 @@ A match that ends while a new value is due is still recorded as `missed`. One th
 | 1483, `honest-doubt` | Before time 0, a commit took the tuple that a rule needed, 360 ms before the rule's sensor first joined. That had fitted since its boot, so "may have missed" was true. | It passed over every stretch that ended before time 0, and did not know that a device is unheard until it joins. It now takes such a stretch if a commit is part of it, for 45 s. |
 
 `TrueMissesTest` plays both, and failed under the old checks. `FaintMatchesTest` has the nearest false records, which still fail.
+
+## Still open
+
+A value that leaves every alternative for 10 s and returns does not fire the resting rule, as it would on a plain line. `AlternativeValuesTest` has the expected failure.

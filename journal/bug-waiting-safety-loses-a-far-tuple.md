@@ -14,3 +14,7 @@ If they would use the same tuple, the taker waits. Trying the lines, and not onl
 **Limits.** Nothing is kept for a waiter whose search tries over 200 tuples, nor by a new leader until the waiter's next look. A home that is over about 150 ms away by round trip may come too late.
 
 **Test.** `AwaitedTupleTest.aSafetyRequestGetsAnAwaitedTupleThatComesInAnotherBuilding`, at round trips up to 100 ms. The three after it bound the cost.
+
+## Still open
+
+At a round trip of 400 ms, a `comfort` request gets the tuple. `AwaitedTupleTest` has the expected failure.

@@ -34,3 +34,7 @@ On twenty other sites the alarm was always served: within 22 s at the peak, and 
 With 5 s it was served on all five. An alarm of 10 s was served on all five with periods of 2 and 3 s, on three with 1 s, and on none with 0.5 s.
 
 **Test.** `RadioFiguresTest.withNoWakeUpReceiversAnAlarmThatLastsTwoWakePeriodsIsServedFromCold`.
+
+## Still open
+
+At the peak, an alarm of 10 s on 45 dampers goes unserved with a wake period of 0.5 s. On that site it also did with 3 s, unlike the figures above. `RadioFiguresTest` has the expected failure.

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -76,6 +77,19 @@ class AwaitedTupleTest {
         campus.cutOff.add("a");
 
         assertThat(msUntilARivalHasThePermit(campus)).isBetween(500L, 620L);
+    }
+
+    @Test
+    @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
+    void aSafetyRequestGetsAnAwaitedTupleAtARoundTripOf400Milliseconds() {
+        TestCampus campus = new TestCampus();
+        campus.betweenShardsUs = 200_000;
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+
+        offerToRivals(campus, "get b/store (1)", "b/store");
+        campus.pass(5_000);
+
+        assertThat(keysCommitted(campus)).as("those that commit").containsExactly("permit", "urgent");
     }
 
     private static long msUntilARivalHasThePermit(TestCampus campus) {

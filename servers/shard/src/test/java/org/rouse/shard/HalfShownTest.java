@@ -7,6 +7,7 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
 
@@ -209,6 +210,33 @@ class HalfShownTest {
                 .as("it may have been tried while b was silent")
                 .allMatch(attempt -> attempt.getReason() == Reason.UNREACHABLE);
         assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "match-handed-between-buildings-fires-twice", failsWith = "after a lost word")
+    void aMatchHandedOverByACommitWhoseFirstWordIsLostIsOneMatch() {
+        assertThat(handedBack(false).outcomes("dose")).containsExactly(COMMITTED);
+        assertThat(handedBack(true).outcomes("dose")).as("after a lost word").containsExactly(COMMITTED);
+    }
+
+    /** Building b decides to put the flag in a, and then takes its own. */
+    private static TestCampus handedBack(boolean losesTheWord) {
+        TestCampus campus = started(EITHER);
+        commit(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
+        int before = campus.decisions.size();
+        campus.submit("rd b/tokens (\"t\"); put a/tokens (\"t\")");
+        while (campus.decisions.size() == before) {
+            campus.clock.advance(100);
+        }
+        if (losesTheWord) {
+            campus.deaf.add("a");
+        }
+        campus.pass(20);
+        campus.deaf.clear();
+        commitInTurn(campus, "get b/store (\"t\")");
+        campus.pass(6_000);
+        assertThat(campus.tuples("a/tokens")).hasSize(1);
+        return campus;
     }
 
     /** Each is sent as soon as the one before has been answered. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 
@@ -97,6 +98,27 @@ class LateDecisionTest {
 
         assertThat(campus.outcomes("purge")).containsExactly(COMMITTED);
         assertThat(campus.gateway("a").told).contains("prepare a/co2");
+    }
+
+    @Test
+    @KnownBug(name = "suspended-leader-commits-old-vote", failsWith = "on a vote that is 3 s old")
+    void aVoteFromBeforeBothClocksStoodStillCommitsNothing() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.sample("a/co2", 1500);
+        campus.pass(2_000);
+        gateway.mute.add("a/fan");
+        List<ShardReply> reply = campus.submit("put a/fan (\"v\", 1); rd a/co2 (\"v\", > 1000)");
+        campus.pass(100);
+        assertThat(reply).isEmpty();
+
+        campus.shardClock.suspendFor(3_000_000);
+        gateway.mute.clear();
+        gateway.mute.add("a/co2");
+        campus.pass(30_000);
+
+        assertThat(decision(reply).getOutcome())
+                .as("the outcome on a vote that is 3 s old")
+                .isNotEqualTo(COMMITTED);
     }
 
     private List<ShardReply> lateStepsAroundASlowShard() {

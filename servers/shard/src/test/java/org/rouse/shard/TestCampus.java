@@ -48,6 +48,7 @@ import org.rouse.tuples.Value;
  */
 final class TestCampus implements ShardHost {
     final VirtualClock clock;
+    final SuspendableClock shardClock;
     final List<Decision> decisions = new ArrayList<>();
     /** Nodes whose messages are lost, both ways. */
     final Set<String> cutOff = new HashSet<>();
@@ -110,6 +111,7 @@ final class TestCampus implements ShardHost {
         this.crowd = crowd;
         this.clusterVersion = clusterVersion;
         clock = new VirtualClock(wallUs);
+        shardClock = new SuspendableClock(clock);
         for (String building : List.of("a", "b")) {
             logs.put(building, new TestLog(this, building));
             log(building).electAnother();
@@ -229,12 +231,12 @@ final class TestCampus implements ShardHost {
         return new Loop() {
             @Override
             public long nowUs() {
-                return clock.nowUs();
+                return shardClock.nowUs();
             }
 
             @Override
             public long wallUs() {
-                return clock.wallUs() + suspendedUs;
+                return shardClock.wallUs() + suspendedUs;
             }
 
             @Override
@@ -244,12 +246,12 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void execute(Runnable task) {
-                clock.execute(task);
+                shardClock.execute(task);
             }
 
             @Override
             public Timer after(long delayUs, Runnable task) {
-                return clock.after(delayUs, task);
+                return shardClock.after(delayUs, task);
             }
         };
     }
@@ -283,7 +285,11 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void listen(String mailbox, Loop loop, Receiver receiver) {
-                mailboxes.put(node + " " + mailbox, receiver);
+                mailboxes.put(
+                        node + " " + mailbox,
+                        logs.containsKey(node)
+                                ? (from, message) -> shardClock.whenAwake(() -> receiver.receive(from, message))
+                                : receiver);
             }
         };
     }

@@ -124,6 +124,16 @@ class RadioFiguresTest {
         assertThat(days).as("the days that the detector has spent").isLessThan(0.025);
     }
 
+    @Test
+    @KnownBug(name = "windows-are-missed-in-a-busy-cell", failsWith = "/wait_ms_by_rule/smoke/max")
+    void withNoWakeUpReceiversAnAlarmThatLastsTwentyShortWakePeriodsIsServed() {
+        Scenario campus = USUAL.imposeOn(Generator.generate(Recipe.of(Workload.CAMPUS_PEAK, 3, 1, 40, 1)));
+
+        JsonNode report = play(withAlarmOf(Duration.ofSeconds(10), withoutReceivers(campus, "0.5")));
+
+        assertAtMost(report, "/wait_ms_by_rule/smoke/max", 11_000);
+    }
+
     private static void assertAtMost(JsonNode report, String figure, double most) {
         assertThat(report.at(figure).asDouble(Double.POSITIVE_INFINITY))
                 .as(figure)

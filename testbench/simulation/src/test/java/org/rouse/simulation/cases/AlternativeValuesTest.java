@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 /** A rule on either of two probes has fired with the value 1, and rests for 40 s. */
 class AlternativeValuesTest {
@@ -74,6 +75,24 @@ class AlternativeValuesTest {
                 .rules("bag a/speeds holds (1, 10), (2, 20), (5, 50)");
 
         assertThat(stage.play(250).attempts("follow")).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(name = "value-of-alternatives-fires-twice", failsWith = "the commits with alternatives")
+    void aValueThatLeavesEveryAlternativeFiresAgainWhenItComesBack() {
+        assertThat(leavesAndReturns("rd a/probe-1 (\"v\", ?x)").play(90).commits("follow"))
+                .hasSize(2);
+        assertThat(leavesAndReturns(SWITCHED).play(90).commits("follow"))
+                .as("the commits with alternatives")
+                .hasSize(2);
+    }
+
+    private Stage leavesAndReturns(String when) {
+        return stage(when)
+                .sample(15_000, "a/probe-1", 2, "")
+                .sample(15_000, "a/probe-2", 2, "")
+                .sample(25_000, "a/probe-1", 1, "")
+                .sample(25_000, "a/probe-2", 1, "");
     }
 
     private Stage keptUpUnheard(String when, int jamS) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.Priority;
 
 /** A match that has fired, and that only the last reading of a detector which nobody hears keeps up. */
@@ -190,6 +191,20 @@ class DeadDetectorTest {
                 .fault("at: 20s, do: kill, target: device a/smoke-1, for: 30s");
 
         assertStory(stage, "committed", MAY_HAVE_MISSED);
+    }
+
+    @Test
+    @KnownBug(name = "dead-detector-hides-the-next-fire", failsWith = "the records after the first firing")
+    void aDetectorThatWasHeardJustBeforeItDiedHidesNoFire() {
+        Played played = firstFire("safety", "when")
+                .fault("at: 10300ms, do: kill, target: device a/smoke-1")
+                .sample(10_900, "a/smoke-2", 1, "")
+                .playUnjudged(400);
+
+        assertThat(played.commits("smoke").get(0).decidedUs()).isLessThan(10_300_000);
+        assertThat(played.attempts("smoke").stream().skip(1).map(Played::story))
+                .as("the records after the first firing")
+                .containsExactly(REPEAT);
     }
 
     private static Played assertStory(Stage stage, String... attempts) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RunRecord;
@@ -234,6 +235,20 @@ class HeldTogetherTest {
                 .play(70);
 
         assertThat(failedChecks(played, line -> line, withoutAlarms(played))).containsExactly("held-together");
+    }
+
+    @Test
+    @KnownBug(name = "timed-holds-never-stand-together", failsWith = "when the pump stops")
+    void aPumpStopsWithAValveThatLosesPowerForASecond() {
+        Played played = stage(VALVE + timed("a/pump"))
+                .fault("at: 12s, do: kill, target: device a/valve, for: 1s")
+                .play(40);
+
+        assertThat(played.moves("a/valve")).containsExactly(1L, 0L);
+        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+        assertThat(moveMs(played, "a/pump", 1))
+                .as("when the pump stops")
+                .isCloseTo(moveMs(played, "a/valve", 1), within(1_000L));
     }
 
     private Played pumpOutlasts(String fault, int atMs, int holdS) {

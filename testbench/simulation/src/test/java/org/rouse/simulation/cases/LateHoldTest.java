@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 
 /** A brief hold that reaches its device, or is acknowledged, long after the commit. */
@@ -65,6 +66,31 @@ class LateHoldTest {
         assertListedUntilItsEnd(
                 hold().fault(delay).fault("at: " + (heldMs + 5_000) + "ms, do: kill, target: leader a, for: 5s"),
                 heldMs);
+    }
+
+    @Test
+    @KnownBug(name = "late-brief-hold-is-not-listed", failsWith = "listed after a full backlog")
+    void aLateHoldIsListedThoughItsDevicesBacklogWasFull() {
+        assertThat(listedBehind(5)).isOne();
+        assertThat(listedBehind(400)).as("listed after a full backlog").isOne();
+    }
+
+    /** The gateway delivers the hold while no coordinator takes the fan's readings. */
+    private int listedBehind(int readings) {
+        long decidedMs = hold().withSensor("a/fan", "w").play(60).result("stop").decidedUs() / 1000;
+        Stage stage = hold().withSensor("a/fan", "w")
+                .fault("at: " + (decidedMs + 1) + "ms, do: jam, target: device a/fan, for: 25s")
+                .fault("at: 34s, do: pause, target: coordinators, for: 10s");
+        for (int reading = 1; reading <= readings; reading++) {
+            stage.sample(decidedMs + reading * 50L, "a/fan", "w", reading);
+        }
+        long askedMs = SENT_MS + 52_000;
+        CompletableFuture<Integer> listed = stage.holdsAt(askedMs, "a/fan");
+
+        assertThat(stage.playUnjudged(100).lines("a/fan", DeviceLine.Event.ACT))
+                .extracting(line -> line.atUs() / 1000 < askedMs)
+                .containsExactly(true, false);
+        return listed.join();
     }
 
     private static void assertListedUntilItsEnd(Stage stage, long heldMs) {
