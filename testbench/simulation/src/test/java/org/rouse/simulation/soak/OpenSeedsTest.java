@@ -11,23 +11,21 @@ import org.rouse.knownbugs.KnownBug;
  * a test plays its bug's seeds in turn until one fails.
  */
 class OpenSeedsTest {
-    private static final LongFunction<Soak.Verdict> ORDINARY = seed -> Soak.run(seed, null);
-    private static final LongFunction<Soak.Verdict> ROUGH = seed -> Soak.runRough(seed, null);
 
     @Test
     void aMatchAfterASensorsWipeHasAnAttempt() {
-        assertAllHold(ORDINARY, 10_113_032);
+        assertAllHold(seed -> Soak.run(seed, null), 10_113_032);
     }
 
     @Test
     void aMatchAfterABriefPowerCutHasAnAttempt() {
-        assertAllHold(ORDINARY, 10_110_975);
+        assertAllHold(seed -> Soak.run(seed, null), 10_110_975);
     }
 
     @Test
     @KnownBug(name = "first-join-raises-a-false-doubt", failsWith = "honest-doubt")
     void aFirstJoinRaisesNoDoubt() {
-        assertAllHold(ORDINARY, 61_400_947, 61_400_612, 10_101_802, 10_102_133);
+        assertAllHold(seed -> Soak.run(seed, null), 61_400_947, 61_400_612, 10_101_802, 10_102_133);
     }
 
     @Test
@@ -39,14 +37,15 @@ class OpenSeedsTest {
     @Test
     @KnownBug(name = "held-back", failsWith = "still waited for its breaker")
     void noRuleWaitsForItsBreakerLongAfterTheLastFault() {
-        assertAllHold(ORDINARY, 10_112_029, 10_403_127, 61_400_909, 61_400_957, 10_113_951, 10_108_042);
+        assertAllHold(
+                seed -> Soak.run(seed, null), 10_112_029, 10_403_127, 61_400_909, 61_400_957, 10_113_951, 10_108_042);
     }
 
     @Test
     @KnownBug(name = "slow-recovery", failsWith = "slow-recovery")
     void aLastingMatchInARoughCellIsServedWithinThirtySeconds() {
         assertAllHold(
-                ROUGH,
+                seed -> Soak.runRough(seed, null),
                 10_500_061,
                 10_500_190,
                 10_500_089,
@@ -62,7 +61,7 @@ class OpenSeedsTest {
     @KnownBug(name = "rough-seeds", failsWith = "the time limits of seed")
     void noBagOrRuleOfARoughCellStaysStuckAndEachCommandIsShownInTime() {
         for (long seed : new long[] {10_500_015, 61_500_054, 61_500_019, 10_500_111}) {
-            assertThat(ROUGH.apply(seed).failures())
+            assertThat(Soak.runRough(seed, null).failures())
                     .allMatch(failure -> failure.matches("(?s)(no-bag-blocked|slow-recovery|starved|shown-in-time):.*"))
                     .as("the time limits of seed %d", seed)
                     .isEmpty();
