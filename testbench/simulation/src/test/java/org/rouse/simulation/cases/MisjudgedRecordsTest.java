@@ -18,7 +18,6 @@ class MisjudgedRecordsTest {
     }
 
     @Test
-    @KnownBug(name = "unpublished-break-joins-two-matches", failsWith = "and was not tried")
     void aMatchThatWasSupersededWhileItsSensorWasLockedIsNotForgotten() {
         Played played = stage.actuators("a/fan", "a/gate")
                 .rules("rule vent; when; rd a/x (\"v\", > 4); do; put a/fan (\"v\", 1); end")
