@@ -10,6 +10,6 @@
 
 Treating it as no answer was passed over. The device would be `silent` after a second, and one register that is always busy would keep every hold from ending.
 
-**Cost.** An object that is busy for good now makes its whole device `fault`, where only that sensor had no reading. A busy sensor can hold up a write for those ten replies.
+**Cost.** A sensor that was busy for good took its whole device with it, until [a later fix](bug-bacnet-busy-sensor-refuses-a-safety-stop.md). A busy sensor can hold up a write for those ten replies.
 
 **Test.** `FailedRequestsTest.aFailedRequestEndsNoMatch` and `equipmentThatIsBusyForSecondsShowsNoFaultAndRefusesNothing`.

@@ -37,11 +37,10 @@ final class SlotOrder {
             return Optional.of(BacnetError.DEVICE_BUSY);
         }
         boolean isDenied = relinquishes(write)
-                ? !isFilled(point, write.slot())
-                        && point.holds(view).stream().anyMatch(hold -> ServedPoint.slotOf(hold) == write.slot())
+                ? !isFilled(point, write.slot()) && showsAHold(point, write.slot())
                 : IntStream.range(1, write.slot())
-                        .anyMatch(higher ->
-                                priorityOf(higher).equals(priorityOf(write.slot())) && isFilled(point, higher));
+                        .anyMatch(higher -> priorityOf(higher).equals(priorityOf(write.slot()))
+                                && (isFilled(point, higher) || showsAHold(point, higher)));
         return isDenied ? Optional.of(BacnetError.WRITE_ACCESS_DENIED) : Optional.empty();
     }
 
@@ -56,6 +55,10 @@ final class SlotOrder {
         loop.after(
                 Math.min(SiteView.STALE_AFTER_US, point.listed().openFor().toMillis() * 1_000),
                 () -> justFilled.remove(slot, nowUs));
+    }
+
+    private boolean showsAHold(ServedPoint point, int slot) {
+        return point.holds(view).stream().anyMatch(hold -> ServedPoint.slotOf(hold) == slot);
     }
 
     /** By a BACnet write. */

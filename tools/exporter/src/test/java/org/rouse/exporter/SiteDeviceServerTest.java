@@ -298,6 +298,16 @@ class SiteDeviceServerTest {
         assertThat(submitted).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 1", "11, 1", "12, 0", "16, 0"})
+    void aNormalHoldFillsSlotElevenAsAWriteWould(int written, int transactions) {
+        tell("ok", 20, new Hold("h/d", "open", BigDecimal.ZERO, "normal", "client:janitor", true, null, null));
+
+        write(DESK, 1, Tag.ofReal(100), written);
+
+        assertThat(submitted).hasSize(transactions);
+    }
+
     @Test
     void nullIsRefusedForASlotThatShowsAPersonsHold() {
         tell("ok", 20, hold(60, "client:janitor", true));

@@ -3,6 +3,7 @@ package org.rouse.bacnet.client;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -13,7 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.rouse.bacnet.codec.Apdu;
+import org.rouse.bacnet.codec.BacnetError;
 import org.rouse.bacnet.codec.ObjectId;
 import org.rouse.bacnet.codec.PropertyRef;
 import org.rouse.bacnet.codec.PropertyResult;
@@ -33,6 +36,8 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     private static final Logger LOG = LoggerFactory.getLogger(BacnetPort.class);
     /** A controller that answers single readings, and so many times in a row not the others, ignores those. */
     private static final int MOST_IGNORED = 2;
+    /** Fewer than make the whole device a fault. */
+    private static final int MOST_BUSY_READINGS = 8;
 
     private final BacnetSpec spec;
     private final String name;
@@ -45,6 +50,8 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     private final Map<Integer, Map<Integer, Tag>> arrays = new HashMap<>();
     private final Map<Integer, Set<Integer>> spared = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
+    private final Set<Integer> readAlone = new HashSet<>();
+    private final Map<List<Integer>, Integer> busyReadings = new HashMap<>();
     private final Map<Integer, Map<PropertyRef, PropertyResult>> lastPiecewise = new HashMap<>();
 
     private IntConsumer onChange = point -> {};
@@ -87,12 +94,12 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             for (int point : points) {
                 MappedObject object = objects.get(point);
                 if (object.isActuator() == ofActuators) {
-                    if (room < object.answerBytes()) {
+                    if (room < object.answerBytes() || readAlone.contains(point)) {
                         batches.add(new ArrayList<>());
                         room = answerBytes - Apdu.ComplexAck.HEAD_BYTES;
                     }
                     batches.get(batches.size() - 1).add(point);
-                    room -= object.answerBytes();
+                    room = readAlone.contains(point) ? 0 : room - object.answerBytes();
                 }
             }
         }
@@ -109,7 +116,10 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
                     if (batches(batch).size() > 1) {
                         replyLater(new TooMany(), then);
                     } else {
-                        read(new PropertyReader(controller.queue(), this), batch, then);
+                        read(
+                                new PropertyReader(controller.queue(), this),
+                                batch,
+                                reply -> endReading(controller.queue(), batch, reply, then));
                     }
                 },
                 why -> then.accept(new Unanswered(why)));
@@ -218,6 +228,42 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
                 finish.accept(ending);
             }
         });
+    }
+
+    /** Sensors that stay busy while another of the device's objects answers are broken, and take none of its other points with them. */
+    private void endReading(ControllerQueue queue, List<Integer> batch, Reply reply, Consumer<Reply> then) {
+        int inARow = reply instanceof Busy ? busyReadings.getOrDefault(batch, 0) + 1 : 0;
+        busyReadings.put(List.copyOf(batch), Math.min(inARow, MOST_BUSY_READINGS));
+        if (inARow <= MOST_BUSY_READINGS || objects.get(batch.get(0)).isActuator()) {
+            then.accept(reply);
+            return;
+        }
+        Optional<MappedObject> other = IntStream.range(0, objects.size())
+                .filter(point -> !batch.contains(point))
+                .mapToObj(objects::get)
+                .max(Comparator.comparing(MappedObject::isActuator));
+        if (other.isEmpty()) {
+            then.accept(reply);
+            return;
+        }
+        new PropertyReader(queue, this)
+                .readOne(
+                        other.get().id().property(PropertyRef.PRESENT_VALUE),
+                        ending -> then.accept(ending instanceof Ending.Answered ? withoutBusySensor(batch) : reply));
+    }
+
+    /** Several are read one by one from now on, which shows the busy one. */
+    private Reply withoutBusySensor(List<Integer> batch) {
+        if (batch.size() > 1) {
+            readAlone.addAll(batch);
+            batch.forEach(point -> busyReadings.put(List.of(point), MOST_BUSY_READINGS));
+            return new TooMany();
+        }
+        MappedObject sensor = objects.get(batch.get(0));
+        ObjectReading reading = ObjectReading.of(
+                sensor, Map.of(sensor.id().property(PropertyRef.PRESENT_VALUE), BacnetError.DEVICE_BUSY));
+        noteDoubt(batch.get(0), reading);
+        return new Readings(Map.of(batch.get(0), reading.value()));
     }
 
     private void readPiecewise(

@@ -3,6 +3,7 @@ package org.rouse.bacnet.client;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.rouse.bacnet.codec.BacnetError;
 import org.rouse.bacnet.codec.PropertyRef;
@@ -38,13 +39,27 @@ record PiecewiseReading(
                 return;
             }
             read(meaning(), after -> {
-                if (after.equals(before)) {
+                if (meanTheSame(before, after)) {
                     then.accept(new Ending.Answered<>(whole));
                 } else {
                     readValue(after, triesLeft - 1);
                 }
             });
         });
+    }
+
+    /** A program may modulate an analog output all the time, so of a slot that is not Rouse's it counts only whether it is filled. */
+    private boolean meanTheSame(Map<PropertyRef, PropertyResult> before, Map<PropertyRef, PropertyResult> after) {
+        if (!object.spec().getCommandable() || !object.type().isAnalog()) {
+            return after.equals(before);
+        }
+        ObjectReading first = ObjectReading.of(object, before);
+        ObjectReading second = ObjectReading.of(object, after);
+        return first.flags().equals(second.flags())
+                && first.filled().keySet().equals(second.filled().keySet())
+                && object.slots().stream()
+                        .allMatch(slot -> Objects.equals(
+                                first.filled().get(slot), second.filled().get(slot)));
     }
 
     private void read(List<PropertyRef> refs, Consumer<Map<PropertyRef, PropertyResult>> next) {

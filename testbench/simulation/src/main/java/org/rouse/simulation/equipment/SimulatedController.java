@@ -92,6 +92,7 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
     private final List<Erasure> erasures = new ArrayList<>();
     private BiConsumer<BacnetAddress, Apdu> network = (to, apdu) -> {};
     private ObjectServer server;
+    private @Nullable ObjectId busyObject;
     private int life;
     private int powerCuts;
     private long upUs = Long.MIN_VALUE;
@@ -159,6 +160,11 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
         object(point).slots.compute(slot, (same, before) -> value);
         foreignReadUs.compute(new Slot(point, slot), (same, before) -> value == null ? null : Long.MAX_VALUE);
         observer.changed(point, value(point));
+    }
+
+    /** Each request that begins with this point's object is answered as busy from now on. */
+    public void keepBusy(String point) {
+        busyObject = object(point).id;
     }
 
     public void flag(String point, int flag, boolean isSet) {
@@ -271,7 +277,7 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
         Support support = request.service() == ReadMultiple.SERVICE
                 ? habits.readsMany
                 : request.service() == SubscribeCov.SERVICE ? habits.subscribes : Support.SERVES;
-        if (ailments.contains(Ailment.BUSY)) {
+        if (ailments.contains(Ailment.BUSY) || (busyObject != null && beginsWith(request, busyObject))) {
             send(from, new Apdu.Failed(request.invoke(), request.service(), BacnetError.DEVICE_BUSY));
         } else if (ailments.contains(Ailment.CROSSED)) {
             send(
@@ -306,6 +312,10 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
                 clock.after(habits.answerUs * random.nextInt(2, 100), () -> network.accept(to, apdu));
             }
         }
+    }
+
+    private static boolean beginsWith(Apdu.Confirmed request, ObjectId id) {
+        return request.body().substring(1).asReadOnlyByteBuffer().getInt() == ((id.type() << 22) | id.instance());
     }
 
     private boolean hears() {

@@ -112,6 +112,37 @@ class FailedRequestsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 16})
+    void anOutputThatSomebodyElseModulatesTakesASafetyStop(int slot) {
+        FanOnTrial<SimulatedController> fan = FanOnTrial.onBacnet(Support.REJECTS);
+        fan.watch.beforeRequest = () -> fan.equipment.command("speed", slot, 40.0 + fan.equipment.requests() % 50);
+        fan.pass(10);
+
+        assertTakesASafetyStop(fan);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVES", "REJECTS"})
+    void aSensorThatStaysBusyLosesItsReadingAndTheFanTakesASafetyStop(Support readsMany) {
+        FanOnTrial<SimulatedController> fan = FanOnTrial.onBacnet(readsMany);
+        fan.equipment.set("temp", 21);
+        fan.apply(40);
+        fan.equipment.keepBusy("temp");
+        fan.pass(15);
+
+        assertTakesASafetyStop(fan);
+        assertThat(fan.tuplesIn("b/fan")).doesNotContain("(\"temp\", 21)");
+    }
+
+    private static void assertTakesASafetyStop(FanOnTrial<SimulatedController> fan) {
+        assertThat(fan.submit(Urgency.SAFETY, "hold b/fan (\"speed\", 0) for 1h")
+                        .getOutcome())
+                .isEqualTo(Outcome.COMMITTED);
+        fan.pass(5);
+        assertThat(fan.equipment.value("speed")).isZero();
+    }
+
     private static void failEachRequest(
             FanOnTrial<? extends SimulatedEquipment> fan, int requests, double from, double to) {
         for (int request = 1; request <= requests; request++) {
