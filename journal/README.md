@@ -158,6 +158,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The test bench, apart from the product](test-bench-apart.md)
 - [A CI that uses its machine](parallel-ci.md)
 - [Checks that do not share the guards' mistakes](checks-of-the-plant.md)
+- [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 
 ### Measuring
 
@@ -217,6 +218,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A zone's route got an all-clear when its gateway died](bug-route-gets-all-clear-when-its-gateway-dies.md)
 - [A role on one zone did not see that its building was paused](bug-scope-hides-paused-alarm.md)
 - [A shared gateway's alarm reached one of its two buildings](bug-shared-cell-alarm-misses-a-route.md)
+- [A shelved alarm calls again with a new reading (open)](bug-shelved-alarm-calls-with-a-new-reading.md)
 - [Shelving one alarm silenced all of its rule's](bug-shelving-one-alarm-silences-others.md)
 - [Small files pushed the history out](bug-small-files-push-out-the-history.md)
 - [A fridge that froze hid under its acknowledged "too warm"](bug-too-cold-hides-under-too-warm-alarm.md)
@@ -236,6 +238,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The BACnet server hid a limit alarm](bug-bacnet-server-hides-a-limit-alarm.md)
 - [The BACnet server kept a lost cluster's site](bug-bacnet-server-keeps-old-site-after-a-restore.md)
 - [A write at slot 8 overrode slot 3](bug-bacnet-server-lower-slot-beats-higher.md)
+- [A write at slot 16 beat a hold in slot 11](bug-bacnet-server-lowest-slot-beats-a-hold.md)
 - [The BACnet server did not start at a site whose line was down](bug-bacnet-server-never-starts-at-a-site-alone.md)
 - [A point took a write just after an edit had closed it](bug-bacnet-write-to-a-point-just-closed.md)
 - [`rouse batteries` listed devices on the mains](bug-batteries-lists-mains.md)
@@ -471,9 +474,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A flicker that is heard late loses a `when for` match](bug-late-flicker-loses-a-when-for-match.md)
 - [One match fires twice when it passes to a detector that is heard late](bug-late-handover-splits-a-match.md)
 - [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
+- [A line that many tuples fit goes by the order of arrival](bug-many-tuples-go-by-arrival.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
 - [A tuple inherited another's `when for` timer](bug-next-tuple-inherits-a-when-for-timer.md)
+- [A room that is known by a number hides under another's alarm (open)](bug-numbered-room-hides-under-another.md)
 - [An older exception outranked a newer one in the files](bug-older-schedule-exception-wins.md)
 - [One late press was recorded as missed twice](bug-one-late-event-is-missed-twice.md)
 - [One late match was recorded as missed twice](bug-one-late-match-is-missed-twice.md)
@@ -496,6 +501,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
+- [A rule's first firing is marked as a possible repeat](bug-superseded-match-passes-for-a-firing.md)
+- [A rule with `then` falls behind its events](bug-then-falls-behind.md)
 - [A timed match around a pause can end with no record](bug-timed-match-around-a-pause-has-no-record.md)
 - [Timers counted time that nobody saw](bug-timer-counts-blind-time.md)
 - [A timer started again at a break that never was](bug-timer-restarts-at-a-break-that-never-was.md)
@@ -522,13 +529,16 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 ### Modbus and BACnet
 
 - [Each busy answer fired a rule again](bug-bacnet-busy-answer-fires-a-rule-again.md)
+- [One busy sensor refused a safety stop](bug-bacnet-busy-sensor-refuses-a-safety-stop.md)
 - [A failed probe's -40 passed for a reading](bug-bacnet-failed-sensor-value-passes-as-good.md)
+- [A modulating output refused a safety stop](bug-bacnet-modulating-output-is-a-fault.md)
 - [A renamed BACnet device took its own slots for an override](bug-bacnet-rename-leaves-an-override.md)
 - [A BACnet site was told to fill in wake periods](bug-bacnet-site-in-mid-upgrade.md)
 - [A fan stayed off after 10 s without power](bug-drive-locked-out-after-power-blip.md)
 - [A gateway without its files started a stopped fan](bug-gateway-data-follows-the-directory.md)
 - [Equipment whose files could not be made stayed out of service](bug-gateway-full-disk-leaves-equipment-out.md)
 - [A gateway's hung disk kept a timed hold](bug-gateway-hung-disk-keeps-a-timed-hold.md)
+- [A restarted gateway starts a stopped fan again](bug-gateway-restart-restarts-a-stopped-fan.md)
 - [An ignored write passes for rounding](bug-ignored-write-passes-for-rounding.md)
 - [An undelivered command shows as the last known value](bug-last-known-shows-an-undelivered-command.md)
 - [A write that was answered with "accepted" was made 46 times](bug-modbus-accepted-is-written-again.md)

@@ -57,3 +57,10 @@ Seed 2633 still fails `shown-in-time`, as in [applied-shown-late](bug-applied-sh
 - A timed hold that its device has yet to apply is not counted against a step or a stage. `whole-stages` does not judge a stage that splits for an override alone.
 - In a breach, `interlocks` compares two unsafe values only past a bound such as `> 0`.
 - `soak --plant` has no wired equipment, second site, edit, restore or wrong clock.
+
+## Two allowances were undone
+
+A second reader judged two changes of checks to be new excuses, and both are as in 0.4.0 again.
+`honest-doubt` had allowed `may_be_repeat` after a superseded match, which is now [an open bug](bug-superseded-match-passes-for-a-firing.md).
+`no-silent-miss` had excused any `when for` whose tuple was replaced, a returned token too. It again takes two overlapping tuples for one match, so one case of `TimedTupleTest` is not judged by it.
+The 50 ms that `safety-stands` allows a reading in the air are looser than the promise's words, and should be derived from the link.

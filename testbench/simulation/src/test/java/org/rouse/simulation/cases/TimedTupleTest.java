@@ -35,12 +35,13 @@ class TimedTupleTest {
                 .isBetween(18_000_000L, 24_000_000L));
     }
 
+    /** The check {@code no-silent-miss} takes both tuples for one match, and so cannot judge this. */
     @Test
     void twoRequestsThatAreEachCancelledInTimeAreNoMiss() {
         Played played = stage("a/asks", "?x")
                 .request(8_000, "second", NORMAL, lines("put a/asks ('v', 20)"))
                 .request(15_000, "too", NORMAL, lines("get a/asks ('v', 20)"))
-                .play(40);
+                .playUnjudged(40);
 
         assertThat(played.attempts("act")).isEmpty();
     }

@@ -29,6 +29,12 @@ class OpenSeedsTest {
     }
 
     @Test
+    @KnownBug(name = "superseded-match-passes-for-a-firing", failsWith = "honest-doubt")
+    void aRulesFirstFiringIsNoRepeat() {
+        assertAllHold(seed -> Soak.runPlant(seed, null), 995);
+    }
+
+    @Test
     @KnownBug(name = "timed-match-around-a-pause-has-no-record", failsWith = "no attempt on record")
     void aTimedMatchAroundAPauseHasAnAttempt() {
         assertAllHold(seed -> Soak.runRoom(seed, null), 71_000_890, 71_001_410, 71_002_787);

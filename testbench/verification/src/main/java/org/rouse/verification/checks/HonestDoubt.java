@@ -146,7 +146,7 @@ final class HonestDoubt {
                 && matches.witnessed(null).possible().stream().anyMatch(stretch -> stretch.latestEndUs() >= askedUs);
     }
 
-    /** When the commit before this one saw its match, or else a match was last superseded. {@link Spans#FOREVER_US} if neither was so. */
+    /** When the commit before this one saw its match, or {@link Spans#FOREVER_US} if this is the first. */
     private long previousUs(Rule rule, Attempt attempt) {
         Commit previous = null;
         for (Commit commit : history.firings(rule)) {
@@ -156,12 +156,7 @@ final class HonestDoubt {
             previous = commit;
         }
         return previous == null
-                ? history.failures(rule).stream()
-                        .filter(failure -> ThenOrder.SUPERSEDED.equals(failure.reason())
-                                && failure.decidedUs() < attempt.decidedUs())
-                        .mapToLong(Attempt::decidedUs)
-                        .max()
-                        .orElse(Spans.FOREVER_US)
+                ? Spans.FOREVER_US
                 : Witness.of(history, rule, previous).votedUs();
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
@@ -18,7 +17,6 @@ import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.room.JudgedRoom;
@@ -93,9 +91,8 @@ final class UnservedMatches {
 
     private List<Match> ofStates(Rule rule, Matches matches) {
         RoomTimeline witnessed = matches.witnessed(null);
-        List<Stretch> due = witnessed.sure().stream()
-                .filter(sure -> lasted(rule, sure) && keptItsTuples(rule, sure))
-                .toList();
+        List<Stretch> due =
+                witnessed.sure().stream().filter(sure -> lasted(rule, sure)).toList();
         List<Stretch> stretches = due.isEmpty() ? List.of() : matches.real(null).possible();
         int[] commits = Witness.commitsIn(stretches, history, rule);
         List<Match> unserved = new ArrayList<>();
@@ -118,26 +115,6 @@ final class UnservedMatches {
         return dwellUs == 0
                 || history.outages().on(rule, "edit").longestGapUs(Math.max(0, sure.latestBeginUs()), untilUs)
                         >= dwellUs + dwellUs / 50;
-    }
-
-    /** Each stored tuple that {@code when} takes is a match of its own, so two that overlap do not share a timer. */
-    private boolean keptItsTuples(Rule rule, Stretch sure) {
-        for (Line line : rule.dwell().isZero() ? List.<Line>of() : rule.when()) {
-            if (line instanceof Line.Seek get
-                    && get.is(Line.Verb.GET)
-                    && requireNonNull(history.bag(get.bag())).lives().stream()
-                            .filter(life -> Binding.pattern(get, Map.of()).fits(life.tuple()))
-                            .noneMatch(life -> overlapUs(life, sure) >= Times.micros(rule.dwell()))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private long overlapUs(Life life, Stretch sure) {
-        long untilUs = life.remover() == null ? history.endUs() : life.remover().decidedUs();
-        long fromUs = life.putter() == null ? 0 : life.putter().decidedUs();
-        return Math.min(untilUs, sure.earliestEndUs()) - Math.max(fromUs, sure.latestBeginUs());
     }
 
     private Match match(Rule rule, Stretch real, Stretch seen, RoomTimeline witnessed) {
