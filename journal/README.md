@@ -452,6 +452,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A small setback brought the night back for the day](bug-clock-set-back-night-all-day.md)
 - [A commit over two buildings hid the end that came before it](bug-commit-over-two-buildings-hides-a-new-match.md)
 - [A cut-off leader gives stale records as whole](bug-cut-off-leader-gives-stale-records-as-whole.md)
+- [A node that had just been cut off denied a new token](bug-cut-off-node-denies-a-new-token.md)
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)

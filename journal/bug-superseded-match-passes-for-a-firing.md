@@ -8,4 +8,4 @@
 
 **Cause.** Not traced. By reading, a superseded match is marked like one that has fired.
 
-**Test.** `OpenSeedsTest.aRulesFirstFiringIsNoRepeat`, an expected failure. It is pinned by its seed, and still needs a directed test.
+**Test.** None shows it. The seed has stopped failing with no known fix, and is kept as `OpenSeedsTest.aRulesFirstFiringIsNoRepeat`. A directed test is still needed.

@@ -56,16 +56,19 @@ final class DirectoryDoubts {
 
     /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
     boolean mayDeny() {
-        return !mayHaveMissedNews() && hearsAMajorityOr(lead -> lead.getGroup().equals(Directories.CATALOG));
+        return !mayHaveMissedNews()
+                && hearsAMajorityOr(
+                        lead -> lead.getGroup().equals(Directories.CATALOG),
+                        seat -> !hostedGroups.peers().isFading(seat.getNode()));
     }
 
     private boolean isOutOfTouch() {
-        return !hearsAMajorityOr(lead -> true);
+        return !hearsAMajorityOr(lead -> true, seat -> true);
     }
 
-    private boolean hearsAMajorityOr(Predicate<Lead> leader) {
+    private boolean hearsAMajorityOr(Predicate<Lead> leader, Predicate<Seat> counts) {
         List<Seat> seats = hostedGroups.directory().getCoordinatorsList();
-        List<Heartbeat> heard = heardAmong(seats);
+        List<Heartbeat> heard = heardAmong(seats.stream().filter(counts).toList());
         return 2 * (heard.size() + 1) > seats.size()
                 || hostedGroups.leads().stream().anyMatch(leader)
                 || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);

@@ -33,6 +33,20 @@ class ReturningNodeTest {
     }
 
     @Test
+    void aNodeDeniesNoTokenOnceTheCatalogHasStoppedWaitingForIt() {
+        site.cluster.delayUs = (from, mailbox) -> from.equals(TestCluster.name(3)) ? NEVER_US : 0;
+        // Its last heartbeat may have left a whole beat before it heard the others' last.
+        site.waitS(0.3);
+        site.cluster.losesTo = (node, mailbox) -> node.equals(TestCluster.name(3));
+
+        site.cluster.await(site.cluster
+                .node(1)
+                .createToken(new TokenGrant("bob", TokenGrant.Role.VIEWER, false), "a new one", "ann"));
+
+        assertThatThrownBy(() -> site.cluster.node(3).token("a new one")).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
     void aMinorityThatLeadsABuildingDeniesNoBuildingOrToken() {
         TestOperator five = new TestOperator(5, 3, 6);
         String kept = five.cluster.node(5).buildings().stream()

@@ -172,6 +172,12 @@ public final class NodeHeartbeats {
         return own != null ? own : relayedHeartbeats.of(peer, loop.nowUs());
     }
 
+    /** Whether the node still counts as up, but has been silent for so long that it may already take this one for down. Any thread may ask. */
+    public boolean isFading(String peer) {
+        Heard last = heard.get(peer);
+        return last != null && fresh(peer, last) != null && loop.nowUs() - last.atUs >= DOWN_AFTER_US - 2 * BEAT_US;
+    }
+
     /** Keeps in touch with these nodes for a while, if they are no partners. Any thread may call it. */
     public void visit(List<String> nodes) {
         loop.execute(() -> {

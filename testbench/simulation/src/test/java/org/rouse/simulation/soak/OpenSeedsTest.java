@@ -29,7 +29,6 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "superseded-match-passes-for-a-firing", failsWith = "honest-doubt")
     void aRulesFirstFiringIsNoRepeat() {
         assertAllHold(seed -> Soak.runPlant(seed, null), 995);
     }
