@@ -1,4 +1,4 @@
-# A shelved alarm calls again with a new reading (open)
+# A shelved alarm calls again with a new reading
 
 **Found by.** An independent test of [the fix for shelving](bug-shelving-one-alarm-silences-others.md), on real processes. Release 0.4.0 does not have it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A shelving covers one text, since [a number may name a room](bug-numbered-room-hides-under-another.md).
 
-**Fix.** None has been tried. Leaving numbers out of a shelving would let bed 1's silence bed 2, which is worse.
+**Fix.** A shelving covers the alarm's wording, which leaves out its measurements and keeps its names.
 
-**Test.** The case `shelved-alarm-calls-with-a-new-reading`, which is expected to fail.
+**Tests.** The case `shelved-alarm-calls-with-a-new-reading`, and `AlarmCauseTest.aShelvedAlarmStaysShelvedWhenItReturnsWithAnotherReading`.

@@ -78,11 +78,7 @@ class AlarmCauseTest {
     void aShelvingCoversOnlyItsOwnAlarmAlsoWhenThatOpensAgain(int shelvedAtVersion) {
         campus = new TestCampus(1_800_000_000_000_000L, 0, shelvedAtVersion, CALLS);
         submit("put a/store (\"storeroom\")");
-        campus.ask(
-                "a",
-                ShardRequest.newBuilder()
-                        .setShelve(Shelve.newBuilder().setAlarm(order(1)).setForMs(3_600_000)));
-        campus.pass(100);
+        shelve(1);
         campus.clusterVersion = Release.NEWEST_VERSION;
         submit("put a/store (\"theatre\")");
         acknowledge(1);
@@ -149,6 +145,59 @@ class AlarmCauseTest {
         assertThat(shown()).containsExactly("1 lab spoiling", "2 ward warm");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"?bed | %d", "?bed > 0 | %d", "\"bed\", ?bed | \"bed\", %d", "?bed, _ | %d, true"})
+    void aBedThatIsKnownByANumberHasAnAlarmOfItsOwn(String pattern, String call) {
+        install("rule hot; when; rd a/store (" + pattern + "); do; alarm \"bed\", ?bed; end");
+        submit("put a/store (" + call.formatted(1) + ")");
+        acknowledge(1);
+        shelve(1);
+
+        submit("put a/store (" + call.formatted(12) + ")");
+        submit("get a/store (" + call.formatted(1) + ")");
+
+        assertThat(shown()).containsExactly("2 bed 12");
+    }
+
+    @Test
+    void aNumberedRoomsNewReadingJoinsOnlyThatRoomsAlarm() {
+        install("rule hot; when; rd a/store (?room, ?t > 30); do; alarm \"room\", ?room, \"at\", ?t; end");
+        submit("put a/store (1, 35)");
+        submit("set a/store (1, 36)");
+        submit("put a/store (2, 33)");
+
+        submit("set a/store (1, 20)");
+
+        assertThat(shown()).containsExactly("1 room 1 at 35, now room 1 at 36, returned", "2 room 2 at 33");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"?code != 0, ?code, 25", "?t > 8, if ?t > 20 then 2 else 1, 2"})
+    void anotherCodeOrLevelFromASensorIsAnotherAlarm(String pattern, String field, int shown) {
+        install("rule hot; when; rd a/co2 (\"v\", " + pattern + "); do; alarm \"code\", " + field + "; end");
+        sample(10);
+        acknowledge(1);
+
+        sample(25);
+
+        assertThat(shown()).containsExactly("2 code " + shown);
+    }
+
+    @Test
+    void aShelvedAlarmStaysShelvedWhenItReturnsWithAnotherReading() {
+        install("rule hot; when; rd a/co2 (\"v\", ?t > 8); do; alarm \"at\", ?t; end");
+        sample(9);
+        shelve(1);
+        sample(7);
+        campus.log("a").electAFollower();
+
+        sample(10);
+
+        assertThat(shown()).containsExactly("1 at 9, returned, shelved", "2 at 10, shelved");
+    }
+
     @Test
     void aCellsAlarmAlsoGoesToTheRoutesOfTheAlarmsThatItStandsFor() {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder();
@@ -183,6 +232,14 @@ class AlarmCauseTest {
 
     private void acknowledge(long id) {
         campus.ask("a", ShardRequest.newBuilder().setAcknowledge(order(id)));
+        campus.pass(100);
+    }
+
+    private void shelve(long id) {
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setShelve(Shelve.newBuilder().setAlarm(order(id)).setForMs(3_600_000)));
         campus.pass(100);
     }
 

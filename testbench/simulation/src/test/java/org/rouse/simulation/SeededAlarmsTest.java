@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -133,25 +133,30 @@ class SeededAlarmsTest {
         assertThat(paged.values()).extracting(Alarm::getSubject).containsExactly("air:b1/co3", "line:b1/co3", "b1/co3");
     }
 
-    @Test
-    @KnownBug(name = "far-broken-probe-ends-an-alarm", failsWith = "the alarm's cause has ended")
-    void aRulesAlarmOutlastsABrokenProbeInAnotherBuilding() {
-        shop.apply(
-                replaced(
-                        site("nurses"),
-                        "rule line; when;",
-                        "rule far; when; none b2/notes (1); rd b1/co2 (\"ppm\", > 800); do; put b2/notes (2); put b2/valve (\"open\", 1); alarm \"far\"; end\nrule line; when;"));
+    @ParameterizedTest
+    @ValueSource(strings = {"rd b1/co2 (\"ppm\", > 800)", "if max of b1/co* (\"ppm\") > 800"})
+    void aRulesAlarmOutlastsABrokenProbeInAnotherBuilding(String line) {
+        shop.apply(replaced(
+                site("nurses"),
+                "rule line; when;",
+                "rule far; when; none b2/notes (1); " + line
+                        + "; do; put b2/notes (2); put b2/valve (\"open\", 1); alarm \"far\"; end\nrule line; when;"));
         read(900);
         shop.pass(20);
         read(BROKEN);
-        shop.pass(20);
+        assertThat(hasTheFarCauseEnded()).isFalse();
+        shop.restartLeaderOf("b2");
+        assertThat(hasTheFarCauseEnded()).isFalse();
+        read(400);
+        assertThat(hasTheFarCauseEnded()).isTrue();
+    }
 
-        assertThat(shop.ask("b2", ShardRequest.newBuilder().setStatus(true))
-                        .getStatus()
-                        .getAlarms(0)
-                        .getCauseEnded())
-                .as("the alarm's cause has ended")
-                .isFalse();
+    private boolean hasTheFarCauseEnded() {
+        shop.pass(20);
+        return shop.ask("b2", ShardRequest.newBuilder().setStatus(true))
+                .getStatus()
+                .getAlarms(0)
+                .getCauseEnded();
     }
 
     @Test

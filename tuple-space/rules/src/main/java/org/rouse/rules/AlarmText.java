@@ -2,6 +2,8 @@ package org.rouse.rules;
 
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,39 +14,46 @@ import org.rouse.tuples.Value;
 public final class AlarmText {
     private static final int MOST_CHARS = 500;
 
+    /** Stands for a measurement in a wording. No text has a control character. */
+    private static final String MEASUREMENT = "\t";
+
     private AlarmText() {}
 
-    /** Whether the values would give this text if their numbers were others, as after a new reading. */
-    public static boolean fitsButForNumbers(Tuple values, String text) {
-        return text.matches(values.fields().stream()
-                .map(value -> value instanceof Value.Decimal ? "-?[0-9.]+" : Pattern.quote(of(Tuple.of(value))))
-                .collect(Collectors.joining(" ")));
+    /** The text with a mark in place of each number that measures. The texts of one cause share it. */
+    public static String wording(Tuple values, IntPredicate measures) {
+        StringJoiner words = new StringJoiner(" ");
+        for (int place = 0; place < values.size() && words.length() < MOST_CHARS; place++) {
+            Value value = values.get(place);
+            words.add(value instanceof Value.Decimal && measures.test(place) ? MEASUREMENT : of(Tuple.of(value)));
+        }
+        return words.toString();
+    }
+
+    public static boolean hasWording(String text, String wording) {
+        return text.matches(
+                Stream.of(wording.split(MEASUREMENT, -1)).map(Pattern::quote).collect(Collectors.joining("-?[0-9.]+")));
     }
 
     /** Whether a line with these fields can have given the text. */
     public static boolean mayComeFrom(List<Expression> fields, String text) {
         if (fields.stream().allMatch(Expression.Literal.class::isInstance)) {
-            return fitsButForNumbers(
-                            new Tuple(fields.stream()
-                                    .map(field -> field.evaluate(Map.of()))
-                                    .toList()),
-                            text)
+            return text.equals(of(new Tuple(fields.stream()
+                            .map(field -> field.evaluate(Map.of()))
+                            .toList())))
                     || mayBeCut(text);
         }
         return fields.stream()
                 .allMatch(field -> !(field instanceof Expression.Literal literal) || mayTellOf(literal.value(), text));
     }
 
-    /** Whether the value can be among those that gave the text. Any number can, since readings change. */
+    /** Whether the value can be among those that gave the text. */
     private static boolean mayTellOf(Value value, String text) {
-        return value instanceof Value.Decimal
-                || mayBeCut(text)
-                || (" " + text + " ").contains(" " + of(Tuple.of(value)) + " ");
+        return mayBeCut(text) || (" " + text + " ").contains(" " + of(Tuple.of(value)) + " ");
     }
 
     /** Whether the line can have given the text with this value in one of its fields. Fixed words on a side of that field tell its place. */
     public static boolean mayStandAt(List<Expression> fields, int place, Value value, String text) {
-        if (value instanceof Value.Decimal || mayBeCut(text)) {
+        if (mayBeCut(text)) {
             return true;
         }
         String word = " " + of(Tuple.of(value)) + " ";
@@ -57,9 +66,7 @@ public final class AlarmText {
     }
 
     private static boolean areFixed(List<Expression> fields) {
-        return fields.stream()
-                .allMatch(
-                        field -> field instanceof Expression.Literal literal && literal.value() instanceof Value.Text);
+        return fields.stream().allMatch(Expression.Literal.class::isInstance);
     }
 
     private static int width(List<Expression> fixed) {

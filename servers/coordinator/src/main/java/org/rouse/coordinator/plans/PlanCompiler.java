@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.FarReading;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
@@ -247,6 +250,8 @@ public final class PlanCompiler {
 
     private void addRules(int clusterVersion) {
         SortedSet<String> followed = new TreeSet<>();
+        FarReadings farReadings = new FarReadings(site);
+        Map<String, Set<FarReading>> farByHome = new TreeMap<>();
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
             plan(home).addRules(RuleText.print(rule));
@@ -261,6 +266,9 @@ public final class PlanCompiler {
                         .addLetInputsBuilder()
                         .setRule(rule.name())
                         .addAllVariables(new TreeSet<>(site.letInputs(rule)));
+            }
+            if (clusterVersion >= 5) {
+                farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
             }
             if (site.needsVersion4(rule)) {
                 plan(home).setHasSequences(true);
@@ -277,6 +285,7 @@ public final class PlanCompiler {
                 }
             }
         }
+        farByHome.forEach((home, readings) -> plan(home).addAllFarReadings(readings));
         followed.forEach(bag -> plan(Names.building(bag)).addFollowedBags(bag));
     }
 

@@ -2,7 +2,9 @@ package org.rouse.shard.firing;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +15,7 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.FarReading;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.AlarmText;
@@ -25,8 +28,11 @@ import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.AlarmNumbers;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Relation;
 import org.rouse.tuples.Tuple;
@@ -42,6 +48,7 @@ final class AlarmCauses {
     private static final long RECOUNTED_WITHIN_US = 5_000_000;
 
     private final LeaderContext context;
+    private final Rule rule;
     private final List<Line> when;
     private final List<Line> alarmLines;
     private final WatchedBags inputs;
@@ -49,11 +56,15 @@ final class AlarmCauses {
     /** The devices on whose readings the match rested when it last stood. Null until this leader has seen it stand or end. */
     private @Nullable Set<String> witnesses;
 
+    /** The most devices that each aggregate of another building has counted in that match. */
+    private final Map<String, Long> farWitnesses = new HashMap<>();
+
     private boolean hasLostSight = true;
 
     AlarmCauses(LeaderContext context, Rule rule, WatchedBags inputs) {
         this.context = context;
         this.inputs = inputs;
+        this.rule = rule;
         when = rule.when();
         alarmLines = when.stream().anyMatch(line -> line.is(Line.Verb.GET))
                 ? List.of()
@@ -77,6 +88,7 @@ final class AlarmCauses {
             hasLostSight |= !Set.of().equals(witnesses);
         } else {
             witnesses = Set.of();
+            farWitnesses.clear();
             hasLostSight = false;
         }
     }
@@ -90,8 +102,16 @@ final class AlarmCauses {
         return areAny() && hasLostSight;
     }
 
-    /** False only if the cause is absent. */
+    /** False only if the cause is absent. Before cluster version 5, a text that names another bed may have joined the alarm. */
     boolean mayLast(Alarm alarm) {
+        return mayLastAsWorded(alarm)
+                || (!alarm.hasWording()
+                        && !alarm.getLatestText().isEmpty()
+                        && mayLastAsWorded(
+                                alarm.toBuilder().setText(alarm.getLatestText()).build()));
+    }
+
+    private boolean mayLastAsWorded(Alarm alarm) {
         List<Line> authors = authorsOf(alarm);
         Bags bags = inputs.view(List.of());
         return authors.isEmpty()
@@ -145,6 +165,7 @@ final class AlarmCauses {
     /** The bags without the tuples that would give the line other words. */
     private Bags namedIn(String text, Line alarmLine, Bags all) {
         List<Expression> told = alarmLine.expressions();
+        AlarmNumbers numbers = new AlarmNumbers(rule, context.plan());
         return told.stream().noneMatch(Expression.Variable.class::isInstance)
                 ? all
                 : (bag, pattern) -> StreamSupport.stream(
@@ -152,18 +173,21 @@ final class AlarmCauses {
                         .filter(entry -> when.stream()
                                 .anyMatch(line -> line instanceof Line.Seek seek
                                         && seek.bag().equals(bag)
-                                        && agrees(seek, entry.tuple(), told, text)))
+                                        && agrees(seek, entry.tuple(), told, numbers, text)))
                         .iterator();
     }
 
-    private static boolean agrees(Line.Seek line, Tuple tuple, List<Expression> told, String text) {
+    private static boolean agrees(
+            Line.Seek line, Tuple tuple, List<Expression> told, AlarmNumbers numbers, String text) {
         if (!patternOf(line).fits(tuple)) {
             return false;
         }
         for (int index = 0; index < tuple.size(); index++) {
             String variable = line.fields().get(index).variable();
             int place = variable == null ? -1 : told.indexOf(new Expression.Variable(variable));
-            if (place >= 0 && !AlarmText.mayStandAt(told, place, tuple.get(index), text)) {
+            if (place >= 0
+                    && !(tuple.get(index) instanceof Value.Decimal && numbers.measures(told.get(place)))
+                    && !AlarmText.mayStandAt(told, place, tuple.get(index), text)) {
                 return false;
             }
         }
@@ -194,6 +218,13 @@ final class AlarmCauses {
     }
 
     private boolean isBlind(Line.Seek line) {
+        FarReading far = farReading(line);
+        if (far != null) {
+            return far.getPoint().isEmpty()
+                    ? counted(line.bag())
+                            < (witnesses == null ? far.getDevices() : farWitnesses.getOrDefault(line.bag(), 0L))
+                    : isWitness(line.bag()) && reading(line.bag(), far.getPoint()) == null;
+        }
         if (context.plan().derivations().get(line.bag()) instanceof Aggregate aggregate) {
             return aggregate.devices().stream()
                     .anyMatch(device -> isWitness(device) && (isLeftOut(device) || isJustBack(device)));
@@ -205,8 +236,29 @@ final class AlarmCauses {
                 && device.getPointsList().stream()
                         .anyMatch(point -> point.getRole() == PointSpec.Role.SENSOR
                                 && line.fields().get(0).condition().accepts(Value.of(point.getName()))
-                                && context.state().shardBags().entries(line.bag()).stream()
-                                        .noneMatch(entry -> entry.tuple().get(0).equals(Value.of(point.getName()))));
+                                && reading(line.bag(), point.getName()) == null);
+    }
+
+    private @Nullable FarReading farReading(Line.Seek line) {
+        FarReading aggregate = context.plan().farReading(line.bag(), "");
+        return aggregate == null
+                        && !line.fields().isEmpty()
+                        && line.fields().get(0).condition().only() instanceof Value.Text point
+                ? context.plan().farReading(line.bag(), point.text())
+                : aggregate;
+    }
+
+    private long counted(String aggregate) {
+        return reading(aggregate, Aggregate.COUNTED) instanceof Value.Decimal count
+                ? count.number().longValue()
+                : 0;
+    }
+
+    private @Nullable Value reading(String bag, String point) {
+        Iterator<Entry> found = context.state()
+                .shardBags()
+                .find(bag, new Pattern(List.of(Condition.equalTo(Value.of(point)), Condition.ANY)));
+        return found.hasNext() ? found.next().tuple().get(1) : null;
     }
 
     private boolean isJustBack(String device) {
@@ -230,11 +282,15 @@ final class AlarmCauses {
             if (!(line instanceof Line.Seek seek)) {
                 continue;
             }
-            if (context.plan().derivations().get(seek.bag()) instanceof Aggregate aggregate) {
+            FarReading far = farReading(seek);
+            if (far != null && far.getPoint().isEmpty()) {
+                farWitnesses.merge(seek.bag(), counted(seek.bag()), Math::max);
+                devices.add(seek.bag());
+            } else if (context.plan().derivations().get(seek.bag()) instanceof Aggregate aggregate) {
                 aggregate.devices().stream()
                         .filter(device -> (witnesses != null && witnesses.contains(device)) || !isLeftOut(device))
                         .forEach(devices::add);
-            } else if (context.plan().devices().containsKey(seek.bag())
+            } else if ((far != null || context.plan().devices().containsKey(seek.bag()))
                     && (bags.find(seek.bag(), patternOf(seek)).hasNext() || (witnesses != null && isBlind(seek)))) {
                 devices.add(seek.bag());
             }

@@ -11,8 +11,14 @@ public record AlarmKey(String kind, String subject, String detail) {
     /** The cluster version from which the log holds details. */
     public static final int DETAILS_VERSION = 5;
 
-    /** Of one that has its id. A limit's alarm from before an upgrade has the key that its next reading will give it. */
+    /**
+     * What a shelving of an alarm that has its id covers: a rule's with any measurements. A limit's alarm from before an upgrade has the key that its
+     * next reading will give it.
+     */
     public static AlarmKey of(Alarm alarm) {
+        if (alarm.hasWording()) {
+            return new AlarmKey(alarm.getKind(), alarm.getSubject(), alarm.getWording());
+        }
         return alarm.getId() != 0 ? ofRaised(RaisedAlarms.withSide(alarm)) : ofCondition(alarm);
     }
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.FarReading;
 import org.rouse.messages.proto.LetInputs;
 import org.rouse.messages.proto.LimitSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -36,6 +37,7 @@ public final class Plan {
     private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
     private final Map<String, List<String>> letInputs;
+    private final Map<List<String>, FarReading> farReadings = new HashMap<>();
     private final Set<String> stores;
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
@@ -89,6 +91,7 @@ public final class Plan {
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
         letInputs = source.getLetInputsList().stream()
                 .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
+        source.getFarReadingsList().forEach(far -> farReadings.put(List.of(far.getBag(), far.getPoint()), far));
         limits = source.getLimitsList().stream().collect(Collectors.groupingBy(LimitSpec::getDevice));
         BagMap<Boolean> storeBags = new BagMap<>();
         source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
@@ -160,6 +163,11 @@ public final class Plan {
 
     public List<String> letInputs(Rule rule) {
         return letInputs.getOrDefault(rule.name(), List.of());
+    }
+
+    /** The point of an aggregate is empty. */
+    public @Nullable FarReading farReading(String bag, String point) {
+        return farReadings.get(List.of(bag, point));
     }
 
     public List<LimitSpec> limitsOn(String device) {

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.Tuple;
@@ -143,12 +144,12 @@ public final class RaisedAlarms {
      * A firing ends only the alarm that an earlier match raised in the same words. It proves nothing about another room's, whose cause the leader
      * looks at. Cluster version 4 ended them all.
      */
-    void raise(Decided decided, int factVersion, ShardState.Listener listener) {
+    void raise(Decided decided, Plan plan, int factVersion, ShardState.Listener listener) {
         Decision commit = decided.getDecision();
         String subject = commit.hasRule() ? commit.getRule() : commit.getKey();
         boolean isOfAMatch = decided.getMark().getMatching();
         List<Long> raised = new ArrayList<>(0);
-        List<Tuple> told = new ArrayList<>(0);
+        List<String> told = new ArrayList<>(0);
         for (Op op : commit.getOpsList()) {
             if (op.getBag().equals(Names.ALARMS)) {
                 Alarm.Builder alarm = Alarm.newBuilder()
@@ -160,8 +161,13 @@ public final class RaisedAlarms {
                         .setMatchSteadyUs(decided.getMark().getSinceSteadyUs());
                 if (isOfAMatch && factVersion >= LIVES_VERSION) {
                     Tuple values = Protos.tuple(op.getEntry().getTuple());
-                    told.add(values);
-                    joinEarlierFiring(alarm, values, decided, raised);
+                    Rule rule = plan.rules().get(decided.getMark().getRule());
+                    if (factVersion >= AlarmKey.DETAILS_VERSION) {
+                        alarm.setWording(rule == null ? alarm.getText() : new AlarmNumbers(rule, plan).wording(values));
+                    }
+                    String wording = alarm.hasWording() ? alarm.getWording() : AlarmText.wording(values, place -> true);
+                    told.add(wording);
+                    joinEarlierFiring(alarm, wording, decided, raised);
                 }
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
@@ -173,13 +179,13 @@ public final class RaisedAlarms {
                             && !raised.contains(alarm.getId())
                             && (factVersion < AlarmKey.DETAILS_VERSION
                                     || told.stream()
-                                            .anyMatch(values -> AlarmText.fitsButForNumbers(values, alarm.getText()))),
+                                            .anyMatch(wording -> AlarmText.hasWording(alarm.getText(), wording))),
                     listener);
         }
     }
 
     /** A new reading in one match adds to its alarm. Other words, such as another device's name, tell of another cause. */
-    private void joinEarlierFiring(Alarm.Builder alarm, Tuple values, Decided decided, List<Long> taken) {
+    private void joinEarlierFiring(Alarm.Builder alarm, String wording, Decided decided, List<Long> taken) {
         List<String> texts = decided.getDecision().getOpsList().stream()
                 .filter(op -> op.getBag().equals(Names.ALARMS))
                 .map(RaisedAlarms::textOf)
@@ -193,7 +199,7 @@ public final class RaisedAlarms {
         if (ofTheMatch.stream().noneMatch(known -> known.getText().equals(alarm.getText()))) {
             ofTheMatch.stream()
                     .filter(known -> !texts.contains(known.getText()) && !taken.contains(known.getId()))
-                    .filter(known -> AlarmText.fitsButForNumbers(values, known.getText()))
+                    .filter(known -> AlarmText.hasWording(known.getText(), wording))
                     .findFirst()
                     .ifPresent(known -> alarm.setLatestText(alarm.getText()).setText(known.getText()));
         }
@@ -302,6 +308,9 @@ public final class RaisedAlarms {
                         .setText(cause.getText())
                         .setSinceUs(given.getSinceUs())
                         .setUnacknowledgedUs(cause.getUnacknowledgedUs());
+        if (cause.hasWording()) {
+            alarm.setWording(cause.getWording());
+        }
         if (cause.hasDetail()) {
             alarm.setDetail(cause.getDetail());
         }

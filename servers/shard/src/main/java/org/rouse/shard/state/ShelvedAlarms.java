@@ -23,10 +23,13 @@ public final class ShelvedAlarms {
     }
 
     public @Nullable Shelving of(Alarm alarm) {
-        return all.isEmpty()
-                ? null
-                : all.getOrDefault(
-                        AlarmKey.of(alarm), all.get(new AlarmKey(alarm.getKind(), alarm.getSubject(), ANY_DETAIL)));
+        if (all.isEmpty()) {
+            return null;
+        }
+        // An alarm that was shelved before it had a wording is known by its text.
+        AlarmKey byText = AlarmKey.of(alarm.toBuilder().clearWording().build());
+        AlarmKey wide = new AlarmKey(alarm.getKind(), alarm.getSubject(), ANY_DETAIL);
+        return all.getOrDefault(AlarmKey.of(alarm), all.getOrDefault(byText, all.get(wide)));
     }
 
     /** A shelving goes by the most that an outage may have lasted, so that in doubt the alarm calls. */

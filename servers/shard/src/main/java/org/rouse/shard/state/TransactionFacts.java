@@ -95,7 +95,7 @@ final class TransactionFacts {
                     decided.getSteadyUs());
             state.spread.decided(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
-            state.alarms.raise(decided, state.factVersion, listener);
+            state.alarms.raise(decided, state.plan, state.factVersion, listener);
             if (decided.hasRests()) {
                 state.rests.put(decided.getRests(), ShardState.UNDATED);
             }
