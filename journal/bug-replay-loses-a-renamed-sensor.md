@@ -8,6 +8,6 @@
 
 **Fix.** The replay takes the renames of devices and [rules](succession-of-rules.md) from the preview that `plan` uses, and compares by the names in force.
 
-**Cost.** None. Readings from before a rename that is already in force stay under the old name, and are still not played.
+**Cost.** None. Readings from before a rename that is already in force were [left out too](bug-replay-omits-in-silence.md).
 
 **Tests.** `ReplayTest#renamedDevicesAndRulesDoTheSame`.

@@ -40,6 +40,7 @@ final class RecordedPast {
     private final Site site;
     private final Instant since;
     private final Instant until;
+    private final FormerNames names;
     private final List<String> buildings;
     private final Set<String> settings;
     private final Set<String> recalled = new HashSet<>();
@@ -55,6 +56,8 @@ final class RecordedPast {
         this.site = site;
         this.since = since;
         this.until = until;
+        names = new FormerNames(client, site, since);
+        incomplete = !names.areAllKnown();
         buildings = client.status().buildingsWithHistory();
         settings = site.bags().stream()
                 .filter(bag -> bag.derivation() instanceof Setting)
@@ -141,7 +144,15 @@ final class RecordedPast {
 
     private List<ReplayRun.Reported> reports(String device) {
         List<ReplayRun.Reported> reports = new ArrayList<>();
-        client.records().trends(device, since, until, Duration.ZERO, page -> {
+        names.of(device, since, until).forEach(span -> addReports(device, span, reports));
+        readings.put(
+                device,
+                reports.stream().filter(report -> report.point() != null).count());
+        return reports;
+    }
+
+    private void addReports(String device, FormerNames.Span span, List<ReplayRun.Reported> reports) {
+        client.records().trends(span.name(), span.since(), span.until(), Duration.ZERO, page -> {
             if (page.incomplete()) {
                 incomplete = true;
             }
@@ -158,10 +169,6 @@ final class RecordedPast {
             }
             return true;
         });
-        readings.put(
-                device,
-                reports.stream().filter(report -> report.point() != null).count());
-        return reports;
     }
 
     /** Settings are played as they stand now, and a follow-up's lines are in the commit that it follows. */

@@ -116,7 +116,7 @@ public final class ReplayCommand implements Callable<Integer> {
                                 + text(unplayed));
         if (past.isIncomplete()) {
             output.progress(
-                    "This may not be all: a site is out of reach, or a leader has yet to copy some of its records. Ask again later.");
+                    "This may not be all: some records of that time, or versions of the site, are out of reach or no longer kept. Ask again later, or for a shorter time.");
         }
         return past.isIncomplete() || !unplayed.isEmpty() ? Exit.FAILED : Exit.FINE;
     }
