@@ -19,6 +19,16 @@ a `safety` rule fires and says that it may be a repeat. Any other records that i
 
 **Test.** `DeadDetectorTest`.
 
-## Still open
+## A detector that had only just died
 
-If the second detector trips 0.9 s after the first, which has died meanwhile, the rule has no second record. At 1.5 s it fires again. `DeadDetectorTest` has the expected failure.
+**Found by.** The drill `dead-detector` of the independent check. If the second detector tripped 0.9 s after the first, which had died meanwhile, the rule had no second record.
+
+**Cause.** For a second after it has heard a device, a gateway answers a probe by itself. The shard took that answer for the device's word, at the time of the answer.
+It did the same with three other items that a gateway makes up: a refusal, a remembered acknowledgement, and the finding that an offer covers a part.
+
+**Fix.** A rule's probe asks for a new frame, and the gateway marks the answer that rests on one. The shard dates an unmarked answer a second earlier, which also
+covers gateways of 0.4.0. The other three items move no watermark. The drill no longer waits 3 s.
+
+**Cost.** One wake call where a detector was heard within a second of the question. Behind a gateway of 0.4.0 such a question takes 1.5 s longer.
+
+**Test.** `DeadDetectorTest.aDetectorThatWasHeardJustBeforeItDiedHidesNoFire`.

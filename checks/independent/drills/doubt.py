@@ -2,7 +2,7 @@
 
 import time
 
-from .plant import BOUND_S, STILL_S
+from .plant import BOUND_S
 
 FIRST, SECOND = "x/ward/det-1", "x/ward/det-2"
 RULES = ("smoke", "note-smoke")  # The first is `safety`.
@@ -34,7 +34,6 @@ def dead_detector(desk):
     desk.expect_within(BOUND_S, "doubt-is-told", "the records of a plain match", news, [[["committed"]]] * 2)
     annex.kill(annex.apart[FIRST])
     try:
-        time.sleep(STILL_S)  # A detector that was heard within a second of the other's reading has vouched for the match.
         annex.sense(SECOND, "smoke", 1)
         in_doubt = [[["committed"], ["committed", "may_be_repeat", FIRST]], [["committed"], ["missed", "may_have_missed", FIRST]]]
         desk.expect_within(BOUND_S, "doubt-is-told", "the records behind a dead detector", news, in_doubt)

@@ -282,7 +282,7 @@ final class TestGateway {
         } else if ((item.hasCommit() ? asleep : mute).contains(device)) {
             campus.clock.after(RADIO_US, () -> answer(item));
         } else if (item.hasProbe()) {
-            send(device, GatewayItem.newBuilder().setReachableMs(0));
+            send(device, GatewayItem.newBuilder().setReachableMs(0).setFirsthand(true));
         } else if (item.hasCommit()) {
             onlyLocks.remove(device, item.getCommit().getNumber());
             send(device, GatewayItem.newBuilder().setApplied(item.getCommit().getNumber()));

@@ -54,7 +54,7 @@ final class BenchDevice {
     /** It is heard just before, so that its death takes as long to notice as it ever can. */
     void die() {
         if (firmware != null) {
-            say(GatewayItem.newBuilder().setReachableMs(0));
+            say(GatewayItem.newBuilder().setReachableMs(0).setFirsthand(true));
             firmware.cancelTimer();
             firmware = null;
         }
@@ -98,7 +98,7 @@ final class BenchDevice {
                 ? Math.min(USUAL_HEARTBEAT_US, spec.getHeartbeatMs() * 1000L)
                 : USUAL_HEARTBEAT_US;
         if (firmware != null && !chassis.memory.isBlank() && loop.nowUs() - spokeUs >= heartbeatUs / 3) {
-            say(GatewayItem.newBuilder().setReachableMs(0));
+            say(GatewayItem.newBuilder().setReachableMs(0).setFirsthand(true));
         }
     }
 

@@ -99,7 +99,7 @@ final class BenchFirmware {
         } else if (item.hasRelease()) {
             voter.release(item.getRelease());
         } else if (item.hasProbe()) {
-            shard.accept(GatewayItem.newBuilder().setReachableMs(0));
+            shard.accept(GatewayItem.newBuilder().setReachableMs(0).setFirsthand(true));
         }
         endTurn();
     }

@@ -134,7 +134,7 @@ final class ShardItems {
         } else {
             Vote.Builder refusal =
                     Vote.newBuilder().setNumber(number).setAsk(prepare.getAsk()).setAnswer(Vote.Answer.REFUSED);
-            peer.tell(peer.item().setVote(refusal));
+            peer.tell(peer.item().setVote(refusal).setPresumed(true));
         }
     }
 
@@ -168,7 +168,7 @@ final class ShardItems {
     private static void commit(Peer peer, Commit commit, long nowUs) {
         if (commit.getNumber() <= peer.overThrough && !commit.hasStart() && peer.part(commit.getNumber()) == null) {
             // A former leader had the acknowledgement and never logged it. The device will not say it again by itself.
-            peer.tell(peer.item().setApplied(commit.getNumber()));
+            peer.tell(peer.item().setApplied(commit.getNumber()).setPresumed(true));
             return;
         }
         Part part = peer.parts.get(commit.getNumber());
@@ -227,7 +227,7 @@ final class ShardItems {
 
     private static void probe(Peer peer, Effort effort, long nowUs) {
         long attentiveUs = peer.listenWindows().attentiveForUs(nowUs);
-        if (peer.hearsCalls() && nowUs - peer.heardUs < JUST_HEARD_US) {
+        if (peer.hearsCalls() && nowUs - peer.heardUs < JUST_HEARD_US && !effort.getWantsAFrame()) {
             peer.tell(peer.item().setReachableMs(0));
             return;
         }

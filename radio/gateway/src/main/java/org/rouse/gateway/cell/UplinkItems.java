@@ -61,7 +61,7 @@ final class UplinkItems {
         boolean isAnswer = peer.isProbed(nowUs) && (peer.hearsCalls() || nowUs >= peer.soughtUntilUs);
         if (isAnswer || (wasSilent && peer.hearsCalls())) {
             peer.probedUntilUs = Long.MIN_VALUE;
-            peer.tell(peer.item().setReachableMs(peer.hearsCalls() ? 0 : 1));
+            peer.tell(peer.item().setReachableMs(peer.hearsCalls() ? 0 : 1).setFirsthand(true));
         }
     }
 

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardItem;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -26,8 +29,10 @@ import org.rouse.tuples.Value;
  * time, and any other word is one at the time of its batch, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
  */
 public final class Watermarks {
-    /** A gateway answers a probe by itself for a second after it has heard the device. */
-    private static final long BACKLOG_ENDS_US = 1_200_000;
+    /** A gateway may answer a probe by itself for so long after it has heard the device. One of release 0.4.0 always does. */
+    private static final long HEARSAY_US = 1_000_000;
+
+    private static final long BACKLOG_ENDS_US = HEARSAY_US + 200_000;
 
     private static final long ASK_AGAIN_US = 1_500_000;
 
@@ -127,12 +132,28 @@ public final class Watermarks {
                 > context.state().device(device.getName()).loggedSample()) {
             // The offer has come without its report, which waits for a credit.
             hearing(device.getName()).backlogUs = context.steadyUs();
-        } else if (item.hasVote() || item.hasOffer() || item.hasApplied() || item.hasReachableMs()) {
+        } else if (isWordOfTheDevice(item)) {
             Hearing hearing = hearing(device.getName());
             if (context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
-                hearing.untilUs = Math.max(hearing.untilUs, cells.sentByUs(device));
+                long heardUs = cells.sentByUs(device) - (mayBeHearsay(device, item) ? HEARSAY_US : 0);
+                hearing.untilUs = Math.max(hearing.untilUs, heardUs);
             }
         }
+    }
+
+    /** That an earlier offer covers a part is the gateway's own finding. */
+    private static boolean isWordOfTheDevice(GatewayItem item) {
+        return item.hasVote()
+                || (item.hasOffer() && item.getOffer().getKind() != Offer.Kind.COVERS)
+                || item.hasApplied()
+                || item.hasReachableMs();
+    }
+
+    private static boolean mayBeHearsay(DeviceSpec device, GatewayItem item) {
+        return item.hasReachableMs()
+                && item.getReachableMs() == 0
+                && !item.getFirsthand()
+                && !WiredSpecs.isWired(device);
     }
 
     /** No word of a device sets a rule off unless it changes a bag, so these are looked at for as long as they wait. */
@@ -200,7 +221,9 @@ public final class Watermarks {
                 && context.steadyUs() - hearing.askedUs >= (hurry ? ASK_AGAIN_US : LivenessProbes.ASK_AGAIN_US)
                 && context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
             hearing.askedUs = context.steadyUs();
-            cells.send(device, LivenessProbes.probe(device, hurry));
+            ShardItem.Builder probe = LivenessProbes.probe(device, hurry);
+            probe.getProbeBuilder().setWantsAFrame(true);
+            cells.send(device, probe);
         }
     }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.Priority;
 
 /** A match that has fired, and that only the last reading of a detector which nobody hears keeps up. */
@@ -193,18 +192,30 @@ class DeadDetectorTest {
         assertStory(stage, "committed", MAY_HAVE_MISSED);
     }
 
-    @Test
-    @KnownBug(name = "dead-detector-hides-the-next-fire", failsWith = "the records after the first firing")
-    void aDetectorThatWasHeardJustBeforeItDiedHidesNoFire() {
-        Played played = firstFire("safety", "when")
+    @ParameterizedTest
+    @ValueSource(ints = {10_020, 10_400, 10_900, 11_200})
+    void aDetectorThatJoinsInJustAfterALiveOneBeginsNoMatch(int secondMs) {
+        assertStory(firstFire("safety", "when").sample(secondMs, "a/smoke-2", 1, ""), "committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "safety, 10400, " + REPEAT,
+        "safety, 10900, " + REPEAT,
+        "safety, 11200, " + REPEAT,
+        "normal, 10400, " + MAY_HAVE_MISSED,
+        "normal, 10900, " + MAY_HAVE_MISSED
+    })
+    void aDetectorThatWasHeardJustBeforeItDiedHidesNoFire(String priority, int secondMs, String second) {
+        Played played = firstFire(priority, "when")
                 .fault("at: 10300ms, do: kill, target: device a/smoke-1")
-                .sample(10_900, "a/smoke-2", 1, "")
-                .playUnjudged(400);
+                .sample(secondMs, "a/smoke-2", 1, "")
+                .play(400);
 
         assertThat(played.commits("smoke").get(0).decidedUs()).isLessThan(10_300_000);
         assertThat(played.attempts("smoke").stream().skip(1).map(Played::story))
                 .as("the records after the first firing")
-                .containsExactly(REPEAT);
+                .containsExactly(second);
     }
 
     private static Played assertStory(Stage stage, String... attempts) {
