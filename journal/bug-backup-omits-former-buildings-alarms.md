@@ -10,6 +10,6 @@
 
 **Cost.** A backup needs a leader of each former building too. One field in the file.
 
-**Not covered.** A cluster that has a site of its own, and never had that building, has no shard for it, and restores the rest.
+A cluster that has a site of its own may never have had that building. The restore then makes its shard with a site that lasts a moment, while all is paused. That costs one more version of the site.
 
 **Tests.** `FormerBuildingTest`.

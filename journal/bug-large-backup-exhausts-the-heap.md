@@ -12,7 +12,8 @@ fill the heap, or a site that `apply` would refuse on twice the heap. All of tha
 
 **Cost.** Each piece is read twice. A backup may need coordinators with as much heap as those that took it.
 
-**Not covered.** The check is of one node's heap and one building at a time. Several buildings that each fit may still not fit one coordinator together.
+That left buildings which each fit, but not together. `ReplicaSpread` now adds them up for each coordinator. Those that have no shard yet count as evenly spread.
+
+**Not covered.** Every coordinator is taken to have the heap of the one that receives the file.
 
 **Tests.** `LargeBackupTest`.
-Its `buildingsThatEachFitButNotTogetherAreRefused` is expected to fail.

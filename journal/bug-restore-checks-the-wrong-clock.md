@@ -1,11 +1,17 @@
 # A restore checks the wrong clock
 
-**Found by** an independent test on real processes. The bug is open.
+**Found by** an independent test on real processes.
 
 **Showed.** With a leader's clock 30 days ahead, a restore that was sent to another coordinator exited with 0, and began an epoch
 30 days ahead. Sent to the leader, it is refused.
 
-**Suspected cause,** by reading. `BackupFiles.checkAgreement` runs on the receiving node alone, but `RecoveryOrder.entry` takes
+**Cause.** `BackupFiles.checkAgreement` runs on the receiving node alone, but `RecoveryOrder.entry` takes
 the greater of the order's epoch and the leader's time.
 
-**Test.** `checks/bugs/run restore-checks-the-wrong-clock` is expected to show it.
+**Fix.** Heartbeats carry the date, and the restore checks every coordinator's before it changes anything. Taking the epoch from
+the order alone was passed over, since an empty cluster's first epochs come from its leaders too.
+
+**Cost.** A few bytes in each heartbeat. A hub passes a date on rounded to ten minutes, so that it is seldom news, and a distant
+site's clock is checked only that closely. A coordinator of 0.4.0 tells no date.
+
+**Tests.** `BackupFilesTest.anotherCoordinatorsWrongClockStopsARestore`, and the case of this name.

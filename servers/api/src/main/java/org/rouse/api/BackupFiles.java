@@ -22,9 +22,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.ReplicaSpread;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Mended;
 
@@ -37,11 +39,11 @@ final class BackupFiles {
     private static final Duration CLOCKS_AGREE_WITHIN = Duration.ofMinutes(1);
     private static final long MOST_BYTES = 8L << 30;
 
-    private final String node;
+    private final Coordinator coordinator;
     private final Backups backups;
 
     BackupFiles(Coordinator coordinator) {
-        node = coordinator.name();
+        this.coordinator = coordinator;
         backups = new Backups(coordinator);
     }
 
@@ -80,13 +82,17 @@ final class BackupFiles {
             throw Rejection.invalid("a backup needs a Content-Length");
         }
         call.admitBody(MOST_BYTES);
+        long sentBytes =
+                Long.parseLong(request.getHeader(HttpHeaders.CONTENT_LENGTH).trim());
         String date = request.getHeader(HttpHeaders.DATE);
         Duration aheadOfClient = date == null ? Duration.ZERO : Duration.between(parseDate(date), Instant.now());
         Path file = temporaryFile();
         BackupReader whole;
         BackupReader pages;
+        FileChannel stored;
         AsyncFile received;
         try {
+            stored = unchecked(() -> FileChannel.open(file));
             whole = new BackupReader(unchecked(() -> Files.newInputStream(file)));
             pages = new BackupReader(unchecked(() -> Files.newInputStream(file)));
             received = call.thread().owner().fileSystem().openBlocking(file.toString(), new OpenOptions());
@@ -97,9 +103,14 @@ final class BackupFiles {
         CompletableFuture<Map<String, Mended>> restored = request.pipeTo(received)
                 .toCompletionStage()
                 .toCompletableFuture()
-                .thenComposeAsync(done -> {
-                    Backup backup = whole.checkWhole();
-                    checkAgreement(aheadOfClient);
+                .thenCompose(done -> coordinator.status())
+                .thenComposeAsync(status -> {
+                    checkLength(stored, sentBytes);
+                    Backup backup = whole.checkWhole(ReplicaSpread.of(status));
+                    checkAgreement(coordinator.name(), aheadOfClient);
+                    status.coordinators()
+                            .forEach(other -> checkAgreement(
+                                    other.name(), aheadOfClient.plus(coordinator.clockAhead(other.name()))));
                     lacks.addAll(Backups.lacks(backup));
                     return backups.restore(
                             backup, () -> CompletableFuture.supplyAsync(pages::next), token.name(), wallUs());
@@ -107,9 +118,18 @@ final class BackupFiles {
                 .whenComplete((done, failure) -> {
                     whole.close();
                     pages.close();
+                    close(stored);
                 });
         call.keepAlive();
         RecoveryRoutes.answer(call, restored, json -> JsonWriter.strings(json, "lacks", lacks));
+    }
+
+    /** The pipe to the file succeeds even if its last write fails. */
+    private void checkLength(FileChannel stored, long sentBytes) {
+        if (unchecked(stored::size) < sentBytes) {
+            throw new UnavailableException("the temporary folder of " + coordinator.name()
+                    + " has no room for the backup; nothing was changed. Free some space there, and restore again");
+        }
     }
 
     private static Instant parseDate(String header) {
@@ -120,8 +140,8 @@ final class BackupFiles {
         }
     }
 
-    /** The lost cluster may have had epochs after its backup, and only a right clock is sure to be past those. */
-    private void checkAgreement(Duration aheadOfClient) {
+    /** The lost cluster may have had epochs after its backup, and only a right clock is sure to be past those. Any coordinator may lead, and so begin one. */
+    private static void checkAgreement(String node, Duration aheadOfClient) {
         if (aheadOfClient.abs().compareTo(CLOCKS_AGREE_WITHIN) > 0) {
             throw new MistakeException(
                     "the clock of " + node + " is " + aheadOfClient.abs().toSeconds()

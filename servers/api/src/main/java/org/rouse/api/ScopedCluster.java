@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
                     : Rejection.outOfScope(grant, "see any building that the site has");
         }
         return own;
+    }
+
+    @Override
+    public Duration clockAhead(String node) {
+        return whole.clockAhead(node);
     }
 
     @Override

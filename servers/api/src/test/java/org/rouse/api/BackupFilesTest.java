@@ -1,6 +1,7 @@
 package org.rouse.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -90,6 +92,25 @@ class BackupFilesTest extends ApiFixture {
 
         assertThat(answer.statusCode()).isEqualTo(400);
         assertThat(answer.body()).contains(hours > 0 ? "s behind this machine's" : "s ahead of this machine's");
+        assertThat(cluster.site.files()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 2})
+    void anotherCoordinatorsWrongClockStopsARestore(int minutes) throws Exception {
+        cluster.buildings = List.of("b1");
+        cluster.site = SITE;
+        Path file = scratch.resolve("campus.backup");
+        try (SeekableByteChannel saved =
+                Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            whileObeying(() -> client("admin").maintenance().backUp(saved));
+        }
+        cluster.site = SiteFiles.of(Map.of());
+        cluster.othersAhead = Duration.ofMinutes(minutes);
+
+        assertThatThrownBy(
+                        () -> whileObeying(() -> client("admin").maintenance().restore(file)))
+                .hasMessageContaining(minutes < 0 ? "s behind this machine's" : "s ahead of this machine's");
         assertThat(cluster.site.files()).isEmpty();
     }
 

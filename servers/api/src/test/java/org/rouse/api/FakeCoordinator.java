@@ -3,6 +3,7 @@ package org.rouse.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ import org.rouse.site.SiteFiles;
 
 /** A cluster whose shards are played by the test: it takes each request from {@link #asked}, and answers it. */
 final class FakeCoordinator implements Coordinator {
+    volatile Duration othersAhead = Duration.ZERO;
     volatile Supplier<String> reason = () -> "";
     final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
     final Map<String, TokenGrant> tokens = new ConcurrentHashMap<>(Map.of(
@@ -158,6 +160,11 @@ final class FakeCoordinator implements Coordinator {
                                 "b2", "", false, false, List.of(name()), reachesB2 ? led : null, "a majority")),
                 formerBuildings(),
                 new ClusterStatus.Margin(1, 0, List.of(), List.of())));
+    }
+
+    @Override
+    public Duration clockAhead(String node) {
+        return othersAhead;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +68,9 @@ public interface Coordinator {
 
     /** Those that only an earlier site had. Their shards keep their history, and the alarms that nobody has acknowledged. */
     List<String> formerBuildings();
+
+    /** By how much that coordinator's date is known to be ahead of this one's. It is negative if that is behind. */
+    Duration clockAhead(String node);
 
     /**
      * Passes a request to the building's leader, wherever that is, and answers exactly once. The answer is {@code

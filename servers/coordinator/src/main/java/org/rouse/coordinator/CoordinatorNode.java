@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -162,6 +163,11 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public long siteVersion() {
         return hostedGroups.directory().getSiteVersion();
+    }
+
+    @Override
+    public Duration clockAhead(String node) {
+        return hostedGroups.clockAhead(node);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.rouse.coordinator;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -420,6 +421,10 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     @Override
     public @Nullable Heartbeat heartbeat(String node) {
         return peers.heartbeat(node);
+    }
+
+    Duration clockAhead(String node) {
+        return peers.clockAhead(node);
     }
 
     @Override

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.coordinator.recovery.RecoveryOrders;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.Backup;
@@ -86,7 +85,6 @@ class FormerBuildingTest {
     }
 
     @Test
-    @KnownBug(name = "backup-omits-former-buildings-alarms", failsWith = "the former buildings that were restored")
     void aClusterWithASiteOfItsOwnGetsAFormerBuildingThatItNeverHad() {
         site.cluster.await(site.cluster.submit(1, "east", "warm", "none east/notes (1); alarm \"too warm\""));
         site.apply(1, Sites.of(1, ""));
@@ -99,6 +97,11 @@ class FormerBuildingTest {
         assertThat(site.cluster.node(1).formerBuildings())
                 .as("the former buildings that were restored")
                 .contains("east");
+        assertThat(ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
+                .extracting(Alarm::getText)
+                .containsExactly("too warm");
+        site.apply(1, Sites.of(1, "bag east/notes\n"));
+        site.commit(1, "east", "it is not left paused");
     }
 
     @Test

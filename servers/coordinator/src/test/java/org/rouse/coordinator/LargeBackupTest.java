@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.recovery.BackupReader;
-import org.rouse.knownbugs.KnownBug;
+import org.rouse.coordinator.recovery.ReplicaSpread;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
@@ -116,12 +116,26 @@ class LargeBackupTest {
     }
 
     @Test
-    @KnownBug(name = "large-backup-exhausts-the-heap", failsWith = "Expecting code to raise a throwable")
     void buildingsThatEachFitButNotTogetherAreRefused() throws IOException {
         assertThat(read(withTenMegabytesEach(1)).checkWhole().getBuildingsList())
                 .hasSize(1);
 
         assertRefused(withTenMegabytesEach(3));
+    }
+
+    @Test
+    void buildingsThatFitTheirOwnCoordinatorsAreTaken() throws IOException {
+        List<BackupPiece> backup = withTenMegabytesEach(3);
+        Map<String, List<String>> apart = Map.of("b1", List.of("c1"), "b2", List.of("c2"), "b3", List.of("c3"));
+        Map<String, List<String>> sharing =
+                Map.of("b1", List.of("c1"), "b2", List.of("c1", "c2"), "b3", List.of("c1", "c3"));
+
+        assertThat(read(backup).checkWhole(new ReplicaSpread(apart, 1)).getBuildingsList())
+                .hasSize(3);
+        assertThat(read(backup).checkWhole(new ReplicaSpread(Map.of(), 1 / 3.0)).getBuildingsList())
+                .hasSize(3);
+        assertThatThrownBy(() -> read(backup).checkWhole(new ReplicaSpread(sharing, 0)))
+                .hasMessageContaining("too large");
     }
 
     /** The backup of a lone coordinator, with tuples added that take that much heap. */

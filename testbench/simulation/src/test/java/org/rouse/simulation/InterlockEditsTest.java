@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -180,24 +179,48 @@ class InterlockEditsTest {
         assertThat(shop.moves()).endsWith("b1/fan 0");
     }
 
-    @Test
-    void devicesThatWouldWaitForEachOtherAfterARestoreJoinWithAnAlarm() throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(shop.edited(
-                "bag b1/purges", NEVER + "never idle; b1/fan (\"speed\", 0); b1/lamp (\"on\", 2); end\nbag b1/purges"));
-        shop.restore(shop.backUp());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void devicesThatWaitForEachOtherAfterARestoreStayUntilOneIsGivenASafeValue(boolean isNewCluster)
+            throws IOException {
+        Workshop shop = withCrossedInterlocks();
+        byte[] backup = shop.backUp();
+        shop.commit(LIGHT + "; then; " + RUN + "; then; put b1/lamp (\"on\", 2)");
+        shop.pass(20);
+        if (isNewCluster) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        shop.resume();
+        assertThat(shop.moves()).endsWith("b1/fan 80", "b1/lamp 2");
+        assertThat(shop.alarms("b1")).contains("waiting");
+
+        shop.commit(LIGHT);
+        shop.pass(60);
+
+        assertThat(shop.moves()).endsWith("b1/lamp 2", "b1/lamp 1", "b1/fan 0");
+        assertThat(shop.alarms("b1")).doesNotContain("waiting", "interlock");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void devicesWithCrossedInterlocksThatAgreeWithTheBackupJoinAtOnce(boolean isNewCluster) throws IOException {
+        Workshop shop = withCrossedInterlocks();
+        byte[] backup = shop.backUp();
+        if (isNewCluster) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        assertThat(shop.findings()).isEmpty();
         shop.resume();
         shop.commit(LIGHT + "; then; " + RUN);
 
-        assertThat(shop.alarms("b1")).containsOnlyOnce("unguarded");
+        assertThat(shop.moves()).endsWith("b1/lamp 1", "b1/fan 80");
     }
 
     @Test
-    @KnownBug(name = "unguarded-resume", failsWith = "the outputs while the fan runs")
     void devicesThatWouldWaitForEachOtherAfterARestoreBreakNoInterlock() throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(shop.edited(
-                "bag b1/purges", NEVER + "never idle; b1/fan (\"speed\", 0); b1/lamp (\"on\", 2); end\nbag b1/purges"));
+        Workshop shop = withCrossedInterlocks();
         byte[] backup = shop.backUp();
         shop.commit(LIGHT + "; then; " + RUN);
         shop.campus.fault(FaultLine.Target.DEVICE, "b1/fan", Action.JAM, true);
@@ -218,6 +241,13 @@ class InterlockEditsTest {
         assertThat(Release.CURRENT.isReadableAt(
                         3, BuildingPlan.newBuilder().addInterlocks(spec).build()))
                 .isFalse();
+    }
+
+    private Workshop withCrossedInterlocks() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(
+                "bag b1/purges", NEVER + "never idle; b1/fan (\"speed\", 0); b1/lamp (\"on\", 2); end\nbag b1/purges"));
+        return shop;
     }
 
     private Workshop running() throws IOException {

@@ -184,6 +184,12 @@ class ReleasedDataTest {
                         "a test"));
 
         assertStoreBagsAreWhole();
+        assertThat(new BackupReader(new ByteArrayInputStream(file))
+                        .checkWhole()
+                        .getFilesMap()
+                        .keySet())
+                .as("the files of a site that reads as it did")
+                .noneMatch(name -> name.contains("labels"));
         assertThat(stored.tuples("b2/hall/shelf")).containsExactly("(\"box\", 1)", "(\"box\", 5)");
         assertThat(stored.await(new RecoveryOrders(stored.node()).unit("b2/hall/sign")))
                 .isEqualTo(2);

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.scenario.Fault;
 
 /** What a backup says of the room is no news of it. A single quote stands for a double one. */
@@ -81,6 +86,16 @@ class RestoredReadingsTest {
         boolean isSafety = priority.equals("safety");
         assertThat(shop.tuples("b1/notes")).hasSize(isSafety ? 2 : 1);
         assertThat(isSafety || shop.alarms("b1").contains("missed")).isTrue();
+        if (isSafety) {
+            assertThat(lastFiring().getMayBeRepeat())
+                    .as("the doubt of the second firing")
+                    .isTrue();
+            sense(400);
+            sense(900);
+            assertThat(lastFiring().getMayBeRepeat())
+                    .as("the doubt of a new match")
+                    .isFalse();
+        }
     }
 
     @ParameterizedTest
@@ -113,6 +128,19 @@ class RestoredReadingsTest {
 
     private void apply(String rule) {
         shop.apply(shop.edited(PLACE, rule.replace('\'', '"') + "\n" + PLACE));
+    }
+
+    private Decision lastFiring() {
+        return shop
+                .ask(
+                        "b1",
+                        ShardRequest.newBuilder().setRecall(Recall.newBuilder().setLimit(100)))
+                .getDecisions()
+                .getDecisionsList()
+                .stream()
+                .filter(decision -> decision.getRule().equals("r") && decision.getOutcome() == Outcome.COMMITTED)
+                .max(Comparator.comparingLong(Decision::getProposedUs))
+                .orElseThrow();
     }
 
     private void sense(long ppm) {

@@ -14,10 +14,10 @@ final class Globs {
     private final LabelTests labels;
     private final SiteFindings warnings;
 
-    Globs(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
+    Globs(Inventory inventory, SiteFindings mistakes, SiteFindings warnings, boolean splitsAtBars) {
         this.inventory = inventory;
         this.tree = inventory.deviceNames().tree();
-        this.labels = new LabelTests(inventory, mistakes, warnings);
+        this.labels = new LabelTests(inventory, mistakes, warnings, splitsAtBars);
         this.warnings = warnings;
     }
 

@@ -25,6 +25,7 @@ final class LabelTests {
     private final Inventory inventory;
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
+    private final boolean splitsAtBars;
     private final Map<String, String> meanings = new HashMap<>();
     private final Map<List<Where.Label>, Predicate<SiteDevice>> compiled = new HashMap<>();
     private final Map<String, Set<String>> valuesByLabel = new HashMap<>();
@@ -33,7 +34,8 @@ final class LabelTests {
 
     private record Place(String file, int line, List<Where.Label> tests) {}
 
-    LabelTests(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
+    LabelTests(Inventory inventory, SiteFindings mistakes, SiteFindings warnings, boolean splitsAtBars) {
+        this.splitsAtBars = splitsAtBars;
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
@@ -74,7 +76,7 @@ final class LabelTests {
     /** What the whole cell means, and each of the values that bars separate in it. */
     private Set<String> valuesOf(String label) {
         return valuesByLabel.computeIfAbsent(label, cell -> Stream.concat(
-                        Stream.of(cell), BAR.splitAsStream(cell).filter(part -> !part.isBlank()))
+                        Stream.of(cell), BAR.splitAsStream(cell).filter(part -> splitsAtBars && !part.isBlank()))
                 .map(this::meaning)
                 .collect(Collectors.toSet()));
     }

@@ -55,7 +55,7 @@ final class RuleBook {
             DeadRules dead,
             Map<String, Residence> residences,
             SiteWeight weight,
-            boolean fillsLabelTests,
+            boolean readsLabelsAsNow,
             SiteFindings mistakes,
             SiteFindings warnings) {
         this.dead = dead;
@@ -64,8 +64,8 @@ final class RuleBook {
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
-        this.globs = new Globs(inventory, mistakes, warnings);
-        this.templates = new Templates(parsed, globs, weight, mistakes, warnings, fillsLabelTests);
+        this.globs = new Globs(inventory, mistakes, warnings, readsLabelsAsNow);
+        this.templates = new Templates(parsed, globs, weight, mistakes, warnings, readsLabelsAsNow);
         this.contested = new ContestedPoints(inventory, warnings);
         this.leftStanding = new LeftStanding(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);

@@ -22,6 +22,8 @@ public record SiteFiles(SortedMap<String, String> files) {
     public static final String SETTINGS = "site.yaml";
     public static final long MOST_BYTES = 256L << 20;
 
+    private static final String OLD_LABELS = "rules/labels-as-in-0.4.0.rules";
+
     public SiteFiles {
         files = Collections.unmodifiableSortedMap(new TreeMap<>(files));
     }
@@ -70,6 +72,21 @@ public record SiteFiles(SortedMap<String, String> files) {
             }
         });
         return new SiteFiles(tidy);
+    }
+
+    /** The same, with a file that has label tests read as release 0.4.0 read them. As a file, that goes wherever the site goes. */
+    public SiteFiles withOldLabels() {
+        SortedMap<String, String> marked = new TreeMap<>(files);
+        marked.put(OLD_LABELS, """
+                # This site was restored as release 0.4.0 or an earlier one read it. While this file is here, a | in a label
+                # separates nothing, and a template's variable is not filled in after "where".
+                # To change that, delete this file, check "rouse plan", and apply.
+                """);
+        return new SiteFiles(marked);
+    }
+
+    boolean hasOldLabels() {
+        return files.containsKey(OLD_LABELS);
     }
 
     static boolean isRules(String name) {

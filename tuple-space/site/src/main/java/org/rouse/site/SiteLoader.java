@@ -55,13 +55,13 @@ public final class SiteLoader {
         }
     }
 
-    private static Site loadStored(SiteFiles files, long heapBytes, boolean fillsLabelTests) {
+    private static Site loadStored(SiteFiles files, long heapBytes, boolean readsLabelsAsNow) {
         SiteFindings warnings = new SiteFindings();
         return load(
                 files,
                 Runnable::run,
                 new SiteWeight(files, heapBytes, true),
-                fillsLabelTests,
+                readsLabelsAsNow,
                 new SiteFindings(warnings),
                 warnings);
     }
@@ -70,7 +70,7 @@ public final class SiteLoader {
             SiteFiles given,
             Executor helper,
             SiteWeight weight,
-            boolean fillsLabelTests,
+            boolean readsLabelsAsNow,
             SiteFindings mistakes,
             SiteFindings warnings) {
         String excess = weight.excess();
@@ -95,7 +95,7 @@ public final class SiteLoader {
                 new DeadRules(inventory, timeZone != null, mistakes, warnings),
                 buildings.residences(),
                 weight,
-                fillsLabelTests,
+                readsLabelsAsNow && !files.hasOldLabels(),
                 mistakes,
                 warnings);
         buildings.checkAgainst(inventory.devices(), book.bags());

@@ -17,6 +17,9 @@ import org.rouse.coordinator.proto.Lead;
  * asked, and leaves out what changes all the time, so a calm cluster's answers are empty whatever its size.
  */
 final class HeartbeatHub {
+    /** A date is passed on rounded down to this, so that it is seldom news. */
+    static final long DATE_STEP_S = 600;
+
     /** Free space is told to within about one part in 128. */
     private static final int SPACE_BITS = 8;
 
@@ -70,6 +73,7 @@ final class HeartbeatHub {
                 .clearBusy()
                 .clearWaitAsHeirUs()
                 .clearMeanWaitMs()
+                .setWallS(beat.getWallS() / DATE_STEP_S * DATE_STEP_S)
                 .setDiskFreeMib(beat.getDiskFreeMib() / stepMib * stepMib);
         steady.getLeadsBuilderList().forEach(lead -> lead.clearLoad().clearSettledIn());
         return node.equals(self) ? steady : steady.clearDirectoryVersion().clearBuildings();

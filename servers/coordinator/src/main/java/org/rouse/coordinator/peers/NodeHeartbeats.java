@@ -2,6 +2,7 @@ package org.rouse.coordinator.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,18 @@ public final class NodeHeartbeats {
         return own != null ? own : relayedHeartbeats.of(peer, loop.nowUs());
     }
 
+    /** By how much the peer's date is sure to be ahead of this node's, or behind if negative. Zero if it is not heard. Any thread may ask. */
+    public Duration clockAhead(String peer) {
+        Heartbeat direct = fresh(peer, heard.get(peer));
+        Heartbeat beat = direct != null ? direct : heartbeat(peer);
+        if (beat == null || beat.getWallS() == 0) {
+            return Duration.ZERO;
+        }
+        long aheadS = beat.getWallS() - loop.wallUs() / 1_000_000;
+        return Duration.ofSeconds(
+                direct != null || aheadS > 0 ? aheadS : Math.min(0, aheadS + HeartbeatHub.DATE_STEP_S));
+    }
+
     /** Whether the node still counts as up, but has been silent for so long that it may already take this one for down. Any thread may ask. */
     public boolean isFading(String peer) {
         Heard last = heard.get(peer);
@@ -320,6 +333,7 @@ public final class NodeHeartbeats {
         Heartbeat.Builder own = Heartbeat.newBuilder().addAllLeads(node.leads());
         fitness.describe(own, others, loop.nowUs());
         describeDisk(own);
+        own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())

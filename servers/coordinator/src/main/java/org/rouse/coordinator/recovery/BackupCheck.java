@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -38,6 +40,7 @@ final class BackupCheck {
     private static final int MOST_IMAGE_BYTES = 64 << 20;
 
     private static final int MOST_COUNT = 1 << 19;
+    private static final int FIRST_WITH_LABEL_LISTS = 5;
 
     // Of heap, until the check is over.
     private static final int BYTES_FOR_AN_ID = 24;
@@ -94,10 +97,44 @@ final class BackupCheck {
                 "a put for another site is malformed");
     }
 
-    void finish(Backup backup) {
+    /**
+     * Gives the backup with files that mean what they meant to its cluster. Label tests have been read otherwise since release 0.4.0, and a site
+     * keeps the old reading through an upgrade. So the backup's format says which is likelier, and its bags have the last word.
+     */
+    Backup finish(Backup backup, int format) {
         require(
                 backup.getSerializedSize() <= MOST_REST_BYTES,
                 "its site and devices take over " + (MOST_REST_BYTES >> 20) + " MiB");
+        checkIds(backup);
+        SiteFiles asNow = SiteFiles.of(backup.getFilesMap());
+        Backup asBefore =
+                backup.toBuilder().putAllFiles(asNow.withOldLabels().files()).build();
+        int meaning;
+        try {
+            meaning = check(backup);
+        } catch (MistakeException misfit) {
+            return meaningIfItFits(asBefore).map(any -> asBefore).orElseThrow(() -> misfit);
+        }
+        return format < FIRST_WITH_LABEL_LISTS && meaningIfItFits(asBefore).orElse(meaning) != meaning
+                ? asBefore
+                : backup;
+    }
+
+    /** Refuses buildings whose tuples do not fit one of their coordinators together. */
+    void checkRoom(ReplicaSpread spread) {
+        requireRoom(spread.mostOnOneNode(tupleBytesByBuilding) <= heapBytes, heapBytes);
+    }
+
+    private Optional<Integer> meaningIfItFits(Backup backup) {
+        try {
+            return Optional.of(check(backup));
+        } catch (MistakeException misfit) {
+            return Optional.empty();
+        }
+    }
+
+    /** Gives a hash of what the site's rules expand to, since two large sites may not fit the heap. */
+    private int check(Backup backup) {
         try {
             Site site = SiteLoader.loadStored(SiteFiles.of(backup.getFilesMap()), heapBytes);
             require(
@@ -121,12 +158,13 @@ final class BackupCheck {
                 check(former, site);
             }
             require(pagesByBuilding.size() == buildings.size(), "it has pages of another building");
-            idsByBag.forEach(BackupCheck::checkIds);
+
             for (Unit unit : backup.getDepartedList()) {
                 require(
                         unit.getDevice().isEmpty() && unit.getAddress() > 0 && unit.getAddress() < MOST_COUNT,
                         "a unit that has left has a name, or an address out of range");
             }
+            return Objects.hash(site.bags(), site.rules(), site.interlocks());
         } catch (IllegalArgumentException wrong) {
             throw unusable(String.valueOf(wrong.getMessage()));
         }
@@ -146,7 +184,7 @@ final class BackupCheck {
                 "it lacks pages of " + image.getBuilding());
         for (BuildingImage.Device unit : image.getDevicesList()) {
             String name = unit.getUnit().getDevice();
-            note(name, unit.getEntriesList());
+
             SiteDevice device = site.device(name);
             if (device == null) {
                 throw unusable(name + " is not a device of its site");
@@ -226,6 +264,16 @@ final class BackupCheck {
             throw new MistakeException("the backup is too large for a coordinator's heap of " + (heapBytes >> 20)
                     + " MiB, or is damaged; nothing was changed. Give the coordinators more heap, and restore again");
         }
+    }
+
+    private void checkIds(Backup backup) {
+        try {
+            backup.getBuildingsList().forEach(image -> image.getDevicesList()
+                    .forEach(unit -> note(unit.getUnit().getDevice(), unit.getEntriesList())));
+        } catch (IllegalArgumentException wrong) {
+            throw unusable(String.valueOf(wrong.getMessage()));
+        }
+        idsByBag.forEach(BackupCheck::checkIds);
     }
 
     private static void checkIds(String bag, LongStream.Builder ids) {

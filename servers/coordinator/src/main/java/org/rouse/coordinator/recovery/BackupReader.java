@@ -17,6 +17,7 @@ public final class BackupReader implements AutoCloseable {
     private final InputStream file;
     private final long heapBytes;
     private @Nullable CodedInputStream pieces;
+    private int format;
 
     public BackupReader(InputStream file) {
         this(file, Runtime.getRuntime().maxMemory());
@@ -28,8 +29,13 @@ public final class BackupReader implements AutoCloseable {
         this.heapBytes = heapBytes;
     }
 
-    /** Reads to the end, and accepts only a whole backup that fits its own site. */
+    /** For a cluster in which each coordinator holds every building. */
     public Backup checkWhole() {
+        return checkWhole(ReplicaSpread.EVERYWHERE);
+    }
+
+    /** Reads to the end, and accepts only a whole backup that fits its own site, and the coordinators. */
+    public Backup checkWhole(ReplicaSpread spread) {
         try (file) {
             BackupCheck check = new BackupCheck(heapBytes);
             BackupPiece piece = next();
@@ -40,8 +46,8 @@ public final class BackupReader implements AutoCloseable {
             if (!pieces().isAtEnd()) {
                 throw damaged();
             }
-            check.finish(piece.getRest());
-            return piece.getRest();
+            check.checkRoom(spread);
+            return check.finish(piece.getRest(), format);
         } catch (IOException unreadable) {
             throw damaged();
         }
@@ -76,7 +82,7 @@ public final class BackupReader implements AutoCloseable {
     private CodedInputStream pieces() throws IOException {
         if (pieces == null) {
             DataInputStream plain = new DataInputStream(new GZIPInputStream(file, BackupWriter.BUFFER_BYTES));
-            int format = plain.readInt();
+            format = plain.readInt();
             BackupCheck.require(
                     format >= 1 && format <= BackupWriter.FORMAT,
                     "it has format " + format + ", and this release reads only up to " + BackupWriter.FORMAT);

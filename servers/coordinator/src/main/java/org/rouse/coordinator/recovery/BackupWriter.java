@@ -43,7 +43,7 @@ public final class BackupWriter implements AutoCloseable {
 
     /** Without this, the file is no backup. */
     public synchronized void finish(Backup backup) {
-        check.finish(backup);
+        check.finish(backup, FORMAT);
         write(BackupPiece.newBuilder().setRest(backup));
     }
 

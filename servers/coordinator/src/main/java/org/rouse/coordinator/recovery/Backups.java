@@ -193,7 +193,13 @@ public final class Backups {
                 .thenCompose(revoked -> makeShards(buildings, former, who))
                 .thenCompose(made -> made ? CompletableFuture.completedFuture(null) : coordinator.check(files, units))
                 .thenCompose(checked -> new RecoveryOrders(coordinator).pause(withShards(buildings, former), pause))
-                .thenCompose(paused -> load(paused, apply, pieces, images, who)
+                .thenCompose(found -> addFormer(
+                                found,
+                                former,
+                                pause,
+                                rooms -> coordinator.apply(
+                                        withRoomFor(rooms, files), who, why, 0, units, EditWaivers.ALL))
+                        .thenCompose(paused -> load(paused, apply, pieces, images, who))
                         .thenCompose(loaded -> resumeFormer(loaded, former, who))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
     }
@@ -229,6 +235,38 @@ public final class Backups {
                                 .filter(building -> coordinator.buildings().contains(building)
                                         || coordinator.formerBuildings().contains(building)))
                 .toList();
+    }
+
+    /** Only a site makes a shard, so the former buildings that have none are in one for a moment. Gives all that are paused. */
+    private CompletableFuture<Map<String, Mended>> addFormer(
+            Map<String, Mended> paused,
+            List<String> former,
+            Pause pause,
+            Function<List<String>, CompletableFuture<InstalledSite>> applyWith) {
+        List<String> lacking = former.stream()
+                .filter(building -> !paused.containsKey(building))
+                .toList();
+        if (lacking.isEmpty() || paused.values().stream().anyMatch(Mended::getRestoredAlready)) {
+            return CompletableFuture.completedFuture(paused);
+        }
+        return applyWithLoadsOwed(() -> applyWith.apply(lacking), paused)
+                .thenCompose(applied -> new RecoveryOrders(coordinator).pause(lacking, pause))
+                .thenCompose(added -> {
+                    Map<String, Mended> all = new LinkedHashMap<>(paused);
+                    all.putAll(added);
+                    return owe(all, found -> true);
+                });
+    }
+
+    private static SiteFiles withRoomFor(List<String> buildings, SiteFiles site) {
+        Map<String, String> files = new HashMap<>(site.files());
+        files.merge(
+                "rules/restoring.rules",
+                buildings.stream()
+                        .map(building -> "bag " + building + "/restoring\n")
+                        .collect(joining()),
+                (own, added) -> added + own);
+        return SiteFiles.of(files);
     }
 
     /** They have no device to compare. Gives the others. */
@@ -355,17 +393,15 @@ public final class Backups {
     private CompletableFuture<Boolean> makeShards(List<String> buildings, List<String> former, String who) {
         return version().thenCompose(version -> {
             if (version == 0) {
-                SiteFiles empty = SiteFiles.of(Map.of(
-                        SiteFiles.GATEWAYS,
-                        "gateway,backup\n",
-                        SiteFiles.DEVICES,
-                        "device,gateway,wake_period_s,on_demand\n",
-                        SiteFiles.POINTS,
-                        "device,point,role,type\n",
-                        "rules/restoring.rules",
-                        Stream.concat(buildings.stream(), former.stream())
-                                .map(building -> "bag " + building + "/restoring\n")
-                                .collect(joining())));
+                SiteFiles empty = withRoomFor(
+                        Stream.concat(buildings.stream(), former.stream()).toList(),
+                        SiteFiles.of(Map.of(
+                                SiteFiles.GATEWAYS,
+                                "gateway,backup\n",
+                                SiteFiles.DEVICES,
+                                "device,gateway,wake_period_s,on_demand\n",
+                                SiteFiles.POINTS,
+                                "device,point,role,type\n")));
                 return coordinator
                         .apply(empty, who, ActionLog.AFTER_A_LOST_CLUSTER)
                         .thenApply(applied -> {

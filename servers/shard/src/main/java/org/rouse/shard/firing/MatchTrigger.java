@@ -279,6 +279,7 @@ final class MatchTrigger extends Trigger {
                 held.mayHaveBegunAt(supersededSinceUs);
                 unheard = List.of();
             }
+            unheard = unheard.isEmpty() ? restoreWait.inDoubt() : unheard;
             start(fired(due.sinceUs, carriers.isEmpty() ? match.beginUs() : fromUs, due.signature));
         }
     }
@@ -343,6 +344,7 @@ final class MatchTrigger extends Trigger {
         firing = null;
         account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            restoreWait.committed();
             sinceWallUs = null;
             Mark mark = context.state().mark(id);
             if (mark != null) {

@@ -46,6 +46,8 @@ final class RestoreWait {
     /** Those of them whose readings came from a backup. */
     private List<String> restored = List.of();
 
+    private List<String> inDoubt = List.of();
+
     /** When the held match has lasted its time in the room, if its beginning is known. */
     private long dueUs;
 
@@ -78,6 +80,15 @@ final class RestoreWait {
                 || (!isNews && awaitsOtherLoads(hasFired && !matches));
     }
 
+    /** The aggregates for whose sake the next commit may be a repeat. */
+    List<String> inDoubt() {
+        return inDoubt;
+    }
+
+    void committed() {
+        inDoubt = List.of();
+    }
+
     void stop() {
         if (held != null) {
             held.stopWatching();
@@ -92,7 +103,11 @@ final class RestoreWait {
 
     /** A match that has fired outlasts the wait, but is in doubt after a restore. So a {@code safety} rule does not wait, and fires again. */
     private boolean awaitsSensors(boolean matches) {
-        if (context.plan().derivations().isEmpty() || trigger.rule.priority() == Priority.SAFETY) {
+        if (context.plan().derivations().isEmpty()) {
+            return false;
+        }
+        if (trigger.rule.priority() == Priority.SAFETY) {
+            followDoubt(matches);
             return false;
         }
         Pause pause = context.state().epoch().pause();
@@ -124,6 +139,22 @@ final class RestoreWait {
         waitingFor = List.of();
         restored = List.of();
         return false;
+    }
+
+    /** A match that stands as soon as its aggregates have values again may be one for which the lost cluster has fired. */
+    private void followDoubt(boolean matches) {
+        List<String> unheard = trigger.watched.stream()
+                .filter(bag -> lacksAValue(bag)
+                        && isOf(
+                                bag,
+                                (device, point) -> ResumedSensors.isRestored(context.state(), device)
+                                        && ResumedSensors.isAwaited(context.state(), device, point)))
+                .toList();
+        if (!unheard.isEmpty()) {
+            inDoubt = unheard;
+        } else if (!matches && !Lists.any(inDoubt, this::lacksAValue)) {
+            inDoubt = List.of();
+        }
     }
 
     /** Those that the rule watches, and that have such a device and point. */

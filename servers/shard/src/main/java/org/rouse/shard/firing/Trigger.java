@@ -92,7 +92,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private @Nullable OwedFiring inherited;
 
     private final List<String> bags;
-    private final RestoreWait restoreWait;
+    final RestoreWait restoreWait;
     private final Spender spender;
 
     private final LoopSense loopSense;

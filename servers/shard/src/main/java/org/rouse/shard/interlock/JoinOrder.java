@@ -9,14 +9,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.proto.Fact;
 
 /**
  * Orders the joins of a new epoch, in which each device moves straight to its snapshot. One that would make an interlock's output unsafe
- * waits for those that make another of its terms safe. If the store itself breaks the interlock, it waits for a command that mends that.
+ * waits for those that make another of its terms safe. If the store itself breaks the interlock, or devices wait for each other,
+ * no order is known to be safe, and they wait for a command that makes one so.
  */
 public final class JoinOrder {
     private final LeaderContext context;
@@ -25,39 +24,6 @@ public final class JoinOrder {
     public JoinOrder(LeaderContext context) {
         this.context = context;
         status = new InterlockStatus(context);
-    }
-
-    /** Whether the device's request to join is to go unanswered. It will ask again. Of some that wait for each other, the first to ask goes. */
-    public boolean putsOff(String device) {
-        if (wouldBreak(device, List.of())) {
-            return true;
-        }
-        ArrayDeque<String> open = new ArrayDeque<>(awaitedBy(device));
-        if (open.isEmpty()) {
-            return false;
-        }
-
-        Set<String> reached = new HashSet<>(open);
-        while (!open.isEmpty()) {
-            Set<String> further = awaitedBy(open.remove());
-            if (further.isEmpty()) {
-                return true;
-            }
-            further.stream().filter(reached::add).forEach(open::add);
-        }
-        if (reached.contains(device)) {
-            context.log()
-                    .record(
-                            Fact.newBuilder()
-                                    .setRaised(
-                                            Alarm.newBuilder()
-                                                    .setKind("unguarded")
-                                                    .setSubject(device)
-                                                    .setSinceUs(context.loop().wallUs())
-                                                    .setText(
-                                                            "its interlocks allow no safe order of joins, so it was given its commands first; check the plant")));
-        }
-        return !reached.contains(device);
     }
 
     /** The text of an alarm for each device that has to wait. */
@@ -69,6 +35,12 @@ public final class JoinOrder {
                 texts.put(
                         device,
                         "the stored commands break an interlock, so it has not been given them; give one of that interlock's outputs a safe value");
+            } else if (waitsForItself(device)) {
+                texts.put(
+                        device,
+                        "its interlocks allow no safe order of joins with "
+                                + awaited.iterator().next()
+                                + ", so it has not been given its commands; give it a value that is safe in all of them, or disarm one");
             } else if (!awaited.isEmpty()) {
                 texts.put(
                         device,
@@ -80,6 +52,7 @@ public final class JoinOrder {
         return texts;
     }
 
+    /** Whether the device's request to join is to go unanswered. It will ask again. */
     public boolean waits(String device) {
         return !wouldAdmit(device, List.of());
     }
@@ -87,6 +60,15 @@ public final class JoinOrder {
     /** Whether the device would wait for nobody, if its snapshot had these commands of its own. */
     public boolean wouldAdmit(String device, List<Op> commands) {
         return awaitedBy(device, commands).isEmpty() && !wouldBreak(device, commands);
+    }
+
+    private boolean waitsForItself(String device) {
+        ArrayDeque<String> open = new ArrayDeque<>(awaitedBy(device));
+        Set<String> reached = new HashSet<>(open);
+        while (!open.isEmpty()) {
+            awaitedBy(open.remove()).stream().filter(reached::add).forEach(open::add);
+        }
+        return reached.contains(device);
     }
 
     private Set<String> awaitedBy(String device) {

@@ -255,14 +255,15 @@ public final class Devices implements Cells.Listener {
     /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
-            if (joinOrder.waits(device.getName())) {
+            boolean waits = joinOrder.waits(device.getName());
+            if (waits) {
                 reach.keptFromJoining(device);
             } else {
                 voteCounter.wiped(device);
             }
             if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
-                    || joinOrder.putsOff(device.getName())
+                    || waits
                     || !mayJoin(device)) {
                 return;
             }
