@@ -349,7 +349,8 @@ public final class Shard implements Replica.Machine {
     }
 
     /** On the leader's loop. */
-    private void recovery(ShardLeader former, ShardRequest request, RecoveryOrder order) {
+    private void recovery(ShardLeader former, ShardRequest request, RecoveryOrder given) {
+        RecoveryOrder order = former.mayHaveAnOldLog() ? given.withTheLogInDoubt() : given;
         former.rehearse(request, order, () -> {
             runner.dismiss(former);
             long steadyUs = former.context().steadyUs();

@@ -100,6 +100,7 @@ final class ShardLeader {
     private final ErrorContainment errorContainment;
     private final PlanSwitch planSwitch;
     private final RenameGuard renameGuard;
+    private boolean followsAnOutage;
     private final Handovers handovers;
     private final Release release;
     private final Replies replies = new Replies();
@@ -169,6 +170,7 @@ final class ShardLeader {
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
     void takeOver(TookOver.Builder tookOver, Consumer<LeaderError> onLeaderError, Consumer<RecoveryOrder> overhauls) {
         onRecovery = overhauls;
+        followsAnOutage = tookOver.getAfterOutage();
         context.agenda().onError((suspects, error) -> {
             serving = false;
             onLeaderError.accept(errorContainment.leaderFailed(suspects, error));
@@ -188,6 +190,11 @@ final class ShardLeader {
             followPlan();
             context.ticker().start(this::tick);
         });
+    }
+
+    /** Whether a device knows more than the log, or none has had the chance to say so since all members were down. */
+    boolean mayHaveAnOldLog() {
+        return cells.anyIsAhead() || (followsAnOutage && !context.isPaused() && cells.areAllUnheard());
     }
 
     void dateInherited(long fromUs) {

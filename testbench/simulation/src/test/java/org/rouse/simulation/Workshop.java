@@ -59,7 +59,7 @@ import org.rouse.tuples.Value;
 final class Workshop {
     private static final List<String> BUILDINGS = List.of("b1", "b2");
     private static final List<String> GATEWAYS = List.of("b1/gw", "b2/gw");
-    private static final List<String> COORDINATORS =
+    static final List<String> COORDINATORS =
             Stream.of(1, 2, 3).map(Play::coordinator).toList();
 
     final SimulatedCampus campus;

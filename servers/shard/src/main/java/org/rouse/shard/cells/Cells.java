@@ -60,6 +60,8 @@ public final class Cells {
         void heard(DeviceSpec device, GatewayItem item);
     }
 
+    private boolean hasHeardAGateway;
+
     public Cells(LeaderContext context, Transport transport, RandomGenerator random) {
         this.random = random;
         this.context = context;
@@ -174,6 +176,7 @@ public final class Cells {
     public void receive(String gateway, FromGateway message, long cameUs, Listener listener) {
         CellSession cell = cells.get(message.getCell());
         if (cell != null) {
+            hasHeardAGateway = true;
             cell.receive(gateway, message, cameUs, listener);
             grantCredits();
             if (message.getItemsCount() > 0) {
@@ -285,6 +288,14 @@ public final class Cells {
     /** Whether the device knows of transactions that the log lacks. It then takes part in no more. */
     public boolean isAhead(String device) {
         return doubted.contains(device) || devicesAhead.has(device);
+    }
+
+    public boolean anyIsAhead() {
+        return !doubted.isEmpty() || !devicesAhead.isEmpty();
+    }
+
+    public boolean areAllUnheard() {
+        return !cells.isEmpty() && !hasHeardAGateway;
     }
 
     /** The device has forgotten whatever it knew. */

@@ -26,12 +26,17 @@ import org.rouse.shard.state.ShardState;
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
 public record RecoveryOrder(
-        Mend order, long orderId, Consumer<ShardReply> reply, boolean resumesAtOnce, long undoesAfterUs) {
+        Mend order,
+        long orderId,
+        Consumer<ShardReply> reply,
+        boolean resumesAtOnce,
+        long undoesAfterUs,
+        boolean doubtsTheLog) {
     public static final String RESTORE = "restore";
     private static final String FORCED = "recovery was forced";
 
     public RecoveryOrder(Mend order, long orderId, Consumer<ShardReply> reply) {
-        this(order, orderId, reply, false, 0);
+        this(order, orderId, reply, false, 0, false);
     }
 
     public static boolean isOne(Mend order) {
@@ -41,7 +46,7 @@ public record RecoveryOrder(
     /** The pause that follows a forced recovery, whose last entry has this time. */
     public static RecoveryOrder afterOverride(long lastKeptUs) {
         Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
-        return new RecoveryOrder(Mend.newBuilder().setPause(pause).build(), 0, unheard -> {}, false, lastKeptUs);
+        return new RecoveryOrder(Mend.newBuilder().setPause(pause).build(), 0, unheard -> {}, false, lastKeptUs, true);
     }
 
     /** For a shard whose epoch has turned out to be below what a lost cluster has used. */
@@ -53,7 +58,12 @@ public record RecoveryOrder(
     /** For a shard that has had no site, and so has no device to compare. */
     public static RecoveryOrder firstEpoch(Consumer<ShardReply> reply) {
         return new RecoveryOrder(
-                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), 0, reply, true, 0);
+                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), 0, reply, true, 0, true);
+    }
+
+    /** The same order for a log that may have lost its end. Only a pause differs. */
+    public RecoveryOrder withTheLogInDoubt() {
+        return new RecoveryOrder(order, orderId, reply, resumesAtOnce, undoesAfterUs, doubtsTheLog || order.hasPause());
     }
 
     /** The answer, if there is nothing to log. */
@@ -109,12 +119,10 @@ public record RecoveryOrder(
                     .setSinceWallUs(wallUs);
         }
 
-        boolean mayHaveLost =
-                order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
         Action action = Reasons.given(
                 ActionLog.ordered(action(building, wallUs), orderId, clusterVersion), order.getWhy(), clusterVersion);
         Mending.Builder mending = Mending.newBuilder()
-                .setLiftsAlarmIds(mayHaveLost)
+                .setLiftsAlarmIds(order.hasLoad() || doubtsTheLog)
                 .setLogTerm(logTerm)
                 .setSteadyUs(steadyUs);
         Fact.Builder next = resumesAtOnce
