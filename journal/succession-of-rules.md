@@ -8,7 +8,7 @@
 |---|---|
 | Each shard works out the pairs, as it does for devices. | It cannot see another building's renames, and the comparison could never change, since logs must replay. |
 | A lasting id for each rule. | A restore compiles the files anew, and would need the ids from the backup. |
-| Carry the match of a rule whose store bags or strings are renamed too. | A renamed bag starts from its first tuples, so a rule that had taken its token would never take the new one. Such a rule keeps only its orders. |
+| Carry the match of a rule whose store bags or strings are renamed too. | A renamed bag starts from its first tuples, so a rule that had taken its token would never take the new one. Such a rule keeps only its orders, unless [the bag goes with its room](bug-renamed-rule-fires-again.md). |
 | Carry the match of a renamed rule that raises an alarm. | The alarm under the old name ends, and none would open under the new. It is carried now that [alarms follow a rename](bug-rename-clears-a-live-alarm.md). |
 
 **Cost.** An edit that renames a device parses all rules of the buildings that it changes. It waits until they have the version before it. A carried rule keeps no past readings, so a late one from before the edit is judged as after a restore. Before cluster version 5 nothing is carried, and `plan` lists the firings.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,8 +73,9 @@ public final class ReplayCommand implements Callable<Integer> {
         SiteInForce running = SiteInForce.fetch(version, client);
         Site inForce = running.site();
         SiteChangePreview preview = running.preview(edited, client);
-        Renaming renaming =
-                new Renaming(preview.renames(), preview.ruleSuccessors().newNames());
+        Map<String, String> renames = new HashMap<>(preview.renames());
+        renames.putAll(preview.renamedBags());
+        Renaming renaming = new Renaming(renames, preview.ruleSuccessors().newNames());
         SiteTimes times = new SiteTimes(inForce.timeZone(), Instant.now());
         Instant from = times.since(since);
         Instant to = Collections.min(
@@ -88,9 +90,11 @@ public final class ReplayCommand implements Callable<Integer> {
                     ReplayRun run = new ReplayRun(
                             inForce.only(scope.bags(), scope.names(), orders), Renaming.NONE, inputs, start, to);
                     unplayed.addAll(run.unplayed());
+                    Map<String, List<Tuple>> carried = new HashMap<>();
+                    orders.forEach((bag, tuples) -> carried.put(renames.getOrDefault(bag, bag), tuples));
                     ReplayScope renamed = scope.edited(renaming);
                     return run.against(new ReplayRun(
-                            edited.only(renamed.bags(), renamed.names(), orders), renaming, inputs, start, to));
+                            edited.only(renamed.bags(), renamed.names(), carried), renaming, inputs, start, to));
                 })
                 .stream()
                 .flatMap(List::stream)

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
 import org.rouse.tuples.Value;
 
 /** What rules, orders and outputs become in edits that rename or move them. */
@@ -95,6 +96,44 @@ class SuccessionTest {
         site.pass(30);
 
         assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 70)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "get {z}/token (1)",
+                "put {z}/token (2)",
+                "rd {z}/most (900)",
+                "rd {z}/open (true)",
+                "alarm \"stale air in {z}.\""
+            })
+    void aRoomIsRenamedWithItsBagsSettingsAndWordsAndNoRuleFiresAgain(String line) {
+        String rules = """
+                bag {z}/token for z in b1/* holds (1), (1)
+                setpoint {z}/most for z in b1/* holds 800 in 0..1000 "ppm"
+                schedule {z}/open for z in b1/* holds "mon-sun 00:00-24:00"
+                """ + PURGE.replace("do;", "do; " + line + ";");
+        EditedCampus site = new EditedCampus(LAB, rules);
+        Submit.Builder order = Submit.newBuilder()
+                .setKey("k")
+                .setDeadlineMs(5_000)
+                .setWhy("works")
+                .setLines("set b1/a/most (\"value\", 900)");
+        site.ask("b1", ShardRequest.newBuilder().setSubmit(order));
+        site.sample("b1/a/co2", "ppm", Value.of(1500));
+        site.pass(10);
+        site.commit("rd b1/a/fan (\"speed\", 80); put b1/a/fan (\"speed\", 0)");
+        List<List<String>> before = Stream.of("token", "most", "open")
+                .map(bag -> site.tuples("b1/a/" + bag))
+                .toList();
+
+        site.apply(LAB.replace("b1/a", "b1/b"), rules, A_TO_B);
+        site.pass(30);
+
+        assertThat(site.tuples("b1/b/fan")).containsExactly("(\"speed\", 0)");
+        assertThat(Stream.of("token", "most", "open").map(bag -> site.tuples("b1/b/" + bag)))
+                .isEqualTo(before);
+        assertThat(site.alarms("b1", "kept")).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.rouse.coordinator.plans;
 
 import static org.rouse.coordinator.plans.PlannedRule.template;
 import static org.rouse.coordinator.plans.PlannedRule.zone;
+import static org.rouse.coordinator.plans.RenamedRooms.parent;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -309,9 +310,5 @@ public final class RuleMoves {
 
     private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
         PlannedRule.allOf(plan).forEach(rule -> homes.put(rule.name(), rule.home()));
-    }
-
-    private static String parent(String name) {
-        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 }

@@ -12,9 +12,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DerivationSpec;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -25,16 +27,25 @@ import org.rouse.tuples.Value;
 
 /** Writes the rules of one side of an edit without the names that the edit may have changed, so that both sides can be compared. */
 final class RuleShapes {
+    private static final Pattern NAME = Pattern.compile("[\\w./-]*\\w");
+
     private final Map<String, String> renames;
     private final Set<String> changingTemplates;
+    private final Set<String> renamedPlaces;
     private final Set<String> devices = new HashSet<>();
     private final Map<String, DerivationSpec.OfAggregate> aggregates = new HashMap<>();
 
     /**
-     * @param renames the devices' names after the edit, by those in these plans
+     * @param renames the devices' and store bags' names after the edit, by those in these plans
      * @param changingTemplates the templates and plain rules that only one side has
+     * @param renamedPlaces the old and new names of the zones and devices that are renamed
      */
-    RuleShapes(List<BuildingPlan> plans, Map<String, String> renames, Set<String> changingTemplates) {
+    RuleShapes(
+            List<BuildingPlan> plans,
+            Map<String, String> renames,
+            Set<String> changingTemplates,
+            Set<String> renamedPlaces) {
+        this.renamedPlaces = renamedPlaces;
         this.renames = renames;
         this.changingTemplates = changingTemplates;
         for (BuildingPlan plan : plans) {
@@ -55,6 +66,9 @@ final class RuleShapes {
                         seek.verb(),
                         seek.bag(),
                         seek.fields().stream().map(this::underNewName).toList());
+            }
+            if (Names.ALARMS.equals(bag)) {
+                return line.withExpressions(this::withoutRenamedPlaces);
             }
             Line owned = line instanceof Line.Put put && put.claims() ? put.as(owner(put.owner(), rule)) : line;
             return bag == null ? line : owned.on(identity(bag));
@@ -101,6 +115,13 @@ final class RuleShapes {
                         .addAllDevices(members)
                         .build()
                         .toByteArray());
+    }
+
+    private Expression withoutRenamedPlaces(Expression field) {
+        return field instanceof Expression.Literal literal && literal.value() instanceof Value.Text words
+                ? new Expression.Literal(Value.of(NAME.matcher(words.text())
+                        .replaceAll(name -> renamedPlaces.contains(name.group()) ? "{}" : name.group())))
+                : field;
     }
 
     private Line.Field underNewName(Line.Field field) {

@@ -51,6 +51,8 @@ public final class RuleSuccessors {
     /** The renamed devices, and the zones that they were in. */
     private final Set<String> renamedZones = new HashSet<>();
 
+    private final Map<String, String> renamedBags = new TreeMap<>();
+
     public RuleSuccessors(List<PlanChange> changes) {
         Map<String, String> renames = new HashMap<>();
         for (PlanChange change : changes) {
@@ -64,13 +66,21 @@ public final class RuleSuccessors {
                 renamedZones.add(device.substring(0, end));
             }
         }
+        Map<String, String> spoken = new HashMap<>(renames);
+        changes.stream().map(RenamedRooms::in).forEach(rooms -> {
+            renamedBags.putAll(rooms.bags());
+            spoken.putAll(rooms.zones());
+        });
+        renames.putAll(renamedBags);
+        Set<String> places = Stream.concat(spoken.keySet().stream(), spoken.values().stream())
+                .collect(Collectors.toSet());
         Set<PlannedRule> old = rules(changes, PlanChange::before);
         Set<PlannedRule> next = rules(changes, PlanChange::after);
         Set<String> oldNames = old.stream().map(PlannedRule::name).collect(Collectors.toSet());
         Set<String> newNames = next.stream().map(PlannedRule::name).collect(Collectors.toSet());
         Set<String> changing = inOnlyOne(templates(oldNames), templates(newNames));
-        before = new RuleShapes(changes.stream().map(PlanChange::before).toList(), renames, changing);
-        after = new RuleShapes(changes.stream().map(PlanChange::after).toList(), Map.of(), changing);
+        before = new RuleShapes(changes.stream().map(PlanChange::before).toList(), renames, changing, places);
+        after = new RuleShapes(changes.stream().map(PlanChange::after).toList(), Map.of(), changing, places);
         if (renames.isEmpty()) {
             leaveOutWhatKeepsItsPlace(old, next, inOnlyOne(oldNames, newNames));
         }
@@ -165,6 +175,10 @@ public final class RuleSuccessors {
         return Collections.unmodifiableMap(same);
     }
 
+    Map<String, String> renamedBags() {
+        return Collections.unmodifiableMap(renamedBags);
+    }
+
     /** The new names of the rules that are the same or alike, by the old. */
     public Map<String, String> newNames() {
         Map<String, String> names = new LinkedHashMap<>();
@@ -203,6 +217,7 @@ public final class RuleSuccessors {
         Function<String, Inheritance.Builder> of =
                 building -> byBuilding.computeIfAbsent(building, any -> Inheritance.newBuilder());
         Map<String, String> formerBags = new TreeMap<>();
+        renamedBags.forEach((former, bag) -> formerBags.put(bag, former));
         same.forEach((rule, heir) -> {
             if (rule.home().equals(heir.home())) {
                 of.apply(rule.home()).addRulesBuilder().setFrom(rule.id()).setTo(heir.id());

@@ -102,6 +102,11 @@ public final class SiteChangePreview {
     }
 
     /** As "OLD to NEW". */
+    /** The new names of the store bags and settings that go with their rooms, from cluster version 5 on. */
+    public Map<String, String> renamedBags() {
+        return successors.renamedBags();
+    }
+
     public List<String> renamed() {
         return renamed;
     }

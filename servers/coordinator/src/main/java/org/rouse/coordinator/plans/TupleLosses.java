@@ -26,8 +26,11 @@ public final class TupleLosses {
         for (PlanChange change : changes) {
             StoredPlan.Droppable.Builder droppable = StoredPlan.Droppable.newBuilder();
             agreed.put(change.after().getBuilding(), droppable);
+            Set<String> renamed = clusterVersion >= RuleSuccessors.VERSION
+                    ? RenamedRooms.in(change).bags().keySet()
+                    : Set.of();
             for (DiscardedData discard :
-                    DiscardedData.allOf(change.before(), change.after(), change.deviceSuccessors())) {
+                    DiscardedData.allOf(change.before(), change.after(), change.deviceSuccessors(), renamed)) {
                 if (editWaivers.mayDropTuplesOf(discard.bag())) {
                     droppable.addBags(discard.bag());
                 } else {

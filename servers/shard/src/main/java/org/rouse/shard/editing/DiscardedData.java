@@ -27,7 +27,8 @@ import org.rouse.tuples.Value;
  * @param isSetting whether it is a setpoint or schedule, whose value follows from its other tuples
  */
 public record DiscardedData(String bag, Set<Value> points, List<Tuple> declared, boolean isSetting) {
-    public static List<DiscardedData> allOf(BuildingPlan old, BuildingPlan next, DeviceSuccessors deviceSuccessors) {
+    public static List<DiscardedData> allOf(
+            BuildingPlan old, BuildingPlan next, DeviceSuccessors deviceSuccessors, Set<String> renamedBags) {
         Set<String> stores =
                 next.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
         Set<String> derived = next.getBagsList().stream()
@@ -39,6 +40,7 @@ public record DiscardedData(String bag, Set<Value> points, List<Tuple> declared,
             // A setting that takes an ordinary bag's name puts its own value in place of what that held.
             boolean isReplaced = !bag.hasDerivation() && !bag.getKept() && derived.contains(bag.getName());
             if ((isReplaced || !stores.contains(bag.getName()))
+                    && !renamedBags.contains(bag.getName())
                     && !bag.getDerivation().hasAggregate()
                     && !bag.getDerivation().hasLoop()) {
                 discards.add(new DiscardedData(

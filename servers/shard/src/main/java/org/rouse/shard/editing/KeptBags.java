@@ -5,13 +5,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.DeviceSuccessors;
+import org.rouse.shard.state.Inheritances;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -34,7 +37,10 @@ public final class KeptBags {
     KeptBags(BuildingPlan old, BuildingPlan next, DeviceSuccessors deviceSuccessors, Predicate<String> droppable) {
         this.next = next;
         this.droppable = droppable;
-        discards = DiscardedData.allOf(old, next, deviceSuccessors);
+        Set<String> renamed = Inheritances.of(next, old.getVersion()).getBagsList().stream()
+                .map(Inheritance.OfBag::getFrom)
+                .collect(Collectors.toSet());
+        discards = DiscardedData.allOf(old, next, deviceSuccessors, renamed);
     }
 
     boolean mayKeepAny() {

@@ -63,7 +63,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
     /**
      * What the change starts from.
      *
-     * @param renames the new names of the devices that keep their bags, by the old
+     * @param renames the new names of the devices and store bags that keep their tuples, by the old
      * @param disabled the rules of the new site that would be disabled
      * @param mismatched the devices whose points would no longer be the site's
      * @param forebears the rules whose matches go to other rules, by the names of those
@@ -95,13 +95,10 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                     bereft.add(rule.name());
                 }
             });
+            Map<String, String> renames = new HashMap<>(preview.renames());
+            renames.putAll(carries ? preview.renamedBags() : Map.of());
             return new Before(
-                    site,
-                    preview.renames(),
-                    preview.disabledRules(orders),
-                    Set.copyOf(preview.otherPoints()),
-                    forebears,
-                    bereft);
+                    site, renames, preview.disabledRules(orders), Set.copyOf(preview.otherPoints()), forebears, bereft);
         }
     }
 
@@ -141,6 +138,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                 .forEach(added::add);
         added.removeAll(formerNames.keySet());
         Map<String, List<Tuple>> fresh = firstTuples(site, difference, added);
+        fresh.keySet().removeAll(formerNames.keySet());
         fresh.putAll(derived);
         if (movesClock) {
             fresh.put(Names.CLOCK, ClockFace.at(LocalDateTime.ofInstant(when, site.timeZone())));
