@@ -290,6 +290,7 @@ public final class Shard implements Replica.Machine {
         Proposals.Proposer log = (entry, hurried) -> runner.handBack(() -> propose(term, entry, hurried));
         Loop own = runner.loop();
         List<StaleVote> unreported = committedState.unreportedVotes();
+        boolean isTimed = committedState.clock().hasKeptUp();
         OptionalLong slowFromUs = committedState.clock().slowFromUs();
         runner.open(
                 () -> new ShardLeader(
@@ -312,7 +313,7 @@ public final class Shard implements Replica.Machine {
                 },
                 (leader, order) -> recovery(leader, ShardRequest.getDefaultInstance(), order));
         if (!unreported.isEmpty()) {
-            runner.tell(leader -> leader.reportInherited(unreported));
+            runner.tell(leader -> leader.reportInherited(unreported, isTimed));
         }
         slowFromUs.ifPresent(fromUs -> runner.tell(leader -> leader.dateInherited(fromUs)));
     }

@@ -201,8 +201,8 @@ final class ShardLeader {
         context.agenda().run(() -> SlowCommits.dateInherited(context, fromUs));
     }
 
-    void reportInherited(List<StaleVote> unreported) {
-        context.agenda().run(() -> StaleVotes.report(context, unreported));
+    void reportInherited(List<StaleVote> unreported, boolean isTimed) {
+        context.agenda().run(() -> StaleVotes.report(context, unreported, isTimed));
     }
 
     void stop() {

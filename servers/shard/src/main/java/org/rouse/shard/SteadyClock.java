@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import java.util.OptionalLong;
+import org.rouse.messages.VotingTime;
 import org.rouse.platform.Loop;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.proto.LogEntry;
@@ -18,6 +19,9 @@ final class SteadyClock {
     /** Coordinators' dates may differ by this and still be right. */
     private static final long DATES_AGREE_WITHIN_US = 1_000_000;
 
+    /** Less is drift, or the time that a change of leader loses. */
+    private static final long LEAST_JUMP_US = 100_000;
+
     private final Loop loop;
     private long offsetUs;
     private boolean hasRun;
@@ -25,6 +29,8 @@ final class SteadyClock {
 
     private long lastEntryUs;
     private long lastEntryWallUs;
+    /** How far the entries' dates have jumped forward. They are ahead by that much, unless they were behind before. */
+    private long dateAheadUs;
     /** The time of the last entry that this replica saw committed soon after it was proposed. */
     private long promptEntryUs;
 
@@ -40,8 +46,16 @@ final class SteadyClock {
     /** An entry that was slow to commit sets nothing back, unless it is the first of a leader, whose clock may be behind. */
     void follow(LogEntry entry) {
         boolean isNewClock = false;
+        boolean isAfterOutage = false;
         for (int index = 0; index < entry.getFactsCount(); index++) {
             isNewClock |= entry.getFacts(index).hasTookOver();
+            isAfterOutage |= entry.getFacts(index).getTookOver().getAfterOutage();
+        }
+        long jumpUs = (entry.getWallUs() - lastEntryWallUs) - (entry.getSteadyUs() - lastEntryUs);
+        if (isAfterOutage) {
+            dateAheadUs = 0;
+        } else if (hasRun && Math.abs(jumpUs) >= LEAST_JUMP_US) {
+            dateAheadUs = Math.max(0, dateAheadUs + jumpUs);
         }
         long shownUs = entry.getSteadyUs() - loop.nowUs();
         offsetUs = hasRun && !isNewClock ? Math.max(offsetUs, shownUs) : shownUs;
@@ -54,9 +68,19 @@ final class SteadyClock {
         }
     }
 
-    /** How long ago the entry was proposed. After a restart only the date can tell, so this takes the longer of the two. */
+    /**
+     * How long ago the entry may have been proposed. After a restart only the date can tell, and that proves no duration. So the wait then
+     * counts as too long for any vote, and includes the jumps that may have put the entry's date ahead.
+     */
     long sinceUs(LogEntry entry) {
-        return Math.max(nowUs() - entry.getSteadyUs(), loop.wallUs() - entry.getWallUs());
+        long byDateUs = loop.wallUs() - entry.getWallUs();
+        return Math.max(
+                nowUs() - entry.getSteadyUs(),
+                keptUp ? byDateUs : Math.max(byDateUs + dateAheadUs, VotingTime.OLDEST_VOTE_US));
+    }
+
+    boolean hasKeptUp() {
+        return keptUp;
     }
 
     /** What was proposed from this time on may have waited for a majority, with no leader left to log how long. */

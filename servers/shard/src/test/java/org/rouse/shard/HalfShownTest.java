@@ -7,7 +7,6 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
 
@@ -213,14 +212,19 @@ class HalfShownTest {
     }
 
     @Test
-    @KnownBug(name = "match-handed-between-buildings-fires-twice", failsWith = "after a lost word")
     void aMatchHandedOverByACommitWhoseFirstWordIsLostIsOneMatch() {
         assertThat(handedBack(false).outcomes("dose")).containsExactly(COMMITTED);
         assertThat(handedBack(true).outcomes("dose")).as("after a lost word").containsExactly(COMMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aMatchHandedOverByACommitWhoseWordIsLostInAFailoverIsOneMatch(String building) {
+        assertThat(handedBack(true, building).outcomes("dose")).containsExactly(COMMITTED);
+    }
+
     /** Building b decides to put the flag in a, and then takes its own. */
-    private static TestCampus handedBack(boolean losesTheWord) {
+    private static TestCampus handedBack(boolean losesTheWord, String... failingOver) {
         TestCampus campus = started(EITHER);
         commit(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
         int before = campus.decisions.size();
@@ -232,6 +236,10 @@ class HalfShownTest {
             campus.deaf.add("a");
         }
         campus.pass(20);
+        for (String building : failingOver) {
+            campus.log(building).electAFollower();
+            campus.pass(20);
+        }
         campus.deaf.clear();
         commitInTurn(campus, "get b/store (\"t\")");
         campus.pass(6_000);

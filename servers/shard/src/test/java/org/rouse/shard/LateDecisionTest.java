@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 
@@ -101,8 +102,28 @@ class LateDecisionTest {
     }
 
     @Test
+    void aVoteFromBeforeBothClocksStoodStillCommitsNothingOnceTheGatewayHasShownThat() {
+        assertThat(decision(suspendedBetweenTwoVotes(2_500)).getOutcome()).isNotEqualTo(COMMITTED);
+    }
+
+    @Test
     @KnownBug(name = "suspended-leader-commits-old-vote", failsWith = "on a vote that is 3 s old")
     void aVoteFromBeforeBothClocksStoodStillCommitsNothing() {
+        assertThat(decision(suspendedBetweenTwoVotes(0)).getOutcome())
+                .as("the outcome on a vote that is 3 s old")
+                .isNotEqualTo(COMMITTED);
+    }
+
+    @Test
+    void aCommitThatIsProposedBeforeAnythingShowsTheStandstillTellsItsVotesTrueAge() {
+        Decision commit = decision(suspendedBetweenTwoVotes(0));
+
+        assertThat(commit.getOutcome()).isEqualTo(COMMITTED);
+        assertThat(commit.getVoteAgeMs()).isGreaterThanOrEqualTo(3_000);
+    }
+
+    /** The leader's clocks stand still for 3 s, and the fan votes so long after they have stopped. */
+    private List<ShardReply> suspendedBetweenTwoVotes(long fanVotesAfterMs) {
         TestGateway gateway = campus.gateway("a");
         gateway.sample("a/co2", 1500);
         campus.pass(2_000);
@@ -112,13 +133,11 @@ class LateDecisionTest {
         assertThat(reply).isEmpty();
 
         campus.shardClock.suspendFor(3_000_000);
-        gateway.mute.clear();
         gateway.mute.add("a/co2");
+        campus.pass(fanVotesAfterMs);
+        gateway.mute.remove("a/fan");
         campus.pass(30_000);
-
-        assertThat(decision(reply).getOutcome())
-                .as("the outcome on a vote that is 3 s old")
-                .isNotEqualTo(COMMITTED);
+        return reply;
     }
 
     private List<ShardReply> lateStepsAroundASlowShard() {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BuildingPlan;
 
 class LoopFailoverTest {
@@ -84,7 +83,6 @@ class LoopFailoverTest {
     }
 
     @Test
-    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
     void aFinishedCascadeWhoseRuleReadsAnotherBuildingIsNotCountedWithTheNextLeadersFirst() {
         assertCountedApart("; rd b/tokens (_)");
     }

@@ -154,7 +154,6 @@ class SeededTrendsTest {
     }
 
     @Test
-    @KnownBug(name = "restless-sensor-loses-readings", failsWith = "the trend once the allowance is spent")
     void aSensorThatChangesFiveTimesASecondLosesNoReading(@TempDir Path folder) throws IOException {
         Workshop shop = new Workshop(folder);
         long earlyUs = shop.clock.wallUs();

@@ -505,12 +505,16 @@ final class RetransmitTimer {
                         sample.ms());
     }
 
-    /** Rare reports may leave a restless point behind, but no other point, vote or {@code safety} rule may queue behind that. */
+    /**
+     * Rare reports may leave a restless point behind by a frame's worth, but no other point, vote or {@code safety} rule may queue
+     * behind that. A full frame gets no cheaper by waiting, and the backlog would overflow.
+     */
     private boolean savesOnReports() {
         Backlog backlog = memory.backlog();
         return energyAccount.samplesCostTooMuch()
                 && !briefing.isUrgent()
-                && (backlog.newest() - backlog.logged() <= QUIET_SAMPLES || (backlog.isOfOnePoint() && !hasLocks()));
+                && (backlog.newest() - backlog.logged() <= QUIET_SAMPLES
+                        || (backlog.isOfOnePoint() && !hasLocks() && newestReportable() == backlog.newest()));
     }
 
     private boolean isCallable() {

@@ -23,6 +23,7 @@ import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.leading.SuspendDetector;
 
 /**
  * The session with whichever gateway serves one cell. It opens with a roster, and opens again after a lost batch or a
@@ -114,6 +115,7 @@ final class CellSession {
         long sent;
         long sentUs;
         final RoundTrips roundTrips = new RoundTrips();
+        final SuspendDetector.Witness witness = new SuspendDetector.Witness();
 
         /** The commits with a start that wait for the gateway to have this leader's clock. */
         final List<ShardItem> awaitingClock = new ArrayList<>(0);
@@ -438,6 +440,7 @@ final class CellSession {
         if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
             return TransitTime.UNKNOWN;
         }
+        context.suspendDetector().hear(of.witness, message.getLeaderUs() - cameUs);
         long roundTripUs = Math.max(0, cameUs - Math.max(message.getLeaderUs(), of.rosterSentUs));
         return of.roundTrips.add(roundTripUs, context.steadyUs());
     }

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.proto.Mark;
+import org.rouse.tuples.Value;
 
 /**
  * Finds where one match may be two, since an unknown time lies between two in which the lines are surely met.
@@ -127,8 +129,20 @@ final class AmbiguousMatches {
 
     /** The bags of the unheard alternatives that may have filled every break between these two times. No more are named once those before will do. */
     List<String> mayHaveBridged(long fromUs, long untilUs) {
+        List<String> late = timeline.crowdedTimes.lateWithin(untilUs, untilUs);
+        if (!late.isEmpty()) {
+            return late;
+        }
         Set<String> unheard = new TreeSet<>();
-        for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(fromUs, untilUs)) {
+        long sinceUs = fromUs;
+        if (fromUs < LineHistory.EVER_US) {
+            sinceUs = endBeforeOutageUs();
+            unheard.addAll(mayHaveOutlasted(sinceUs));
+            if (unheard.isEmpty() || sinceUs >= untilUs) {
+                return List.copyOf(unheard);
+            }
+        }
+        for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(sinceUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
                 Predicate<LineHistory> isUnknown =
                         track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs) || track.mayHoldEarlyAt(atUs);
@@ -144,6 +158,49 @@ final class AmbiguousMatches {
             }
         }
         return List.copyOf(unheard);
+    }
+
+    /**
+     * When these values last came back after a time in which the lines had none but others. Null if they never have since {@code sinceUs}.
+     *
+     * @param awaitsUnheard false to presume that each line has stayed as it was last heard
+     */
+    @Nullable
+    Long leftAndReturnedUs(Map<String, Value> values, long sinceUs, boolean awaitsUnheard) {
+        Long fromUs = null;
+        Long returnedUs = null;
+        for (long atUs : timeline.truth.times(sinceUs, Long.MAX_VALUE)) {
+            Predicate<LineHistory> isUnknown =
+                    track -> (awaitsUnheard && track.isUnheardAt(atUs + MatchTimeline.BLUR_US))
+                            || track.isBlindAt(atUs)
+                            || track.at(atUs).isCrowded()
+                            || track.at(atUs).watch() != LineHistory.Watch.OBSERVED
+                            || track.hasAny(step -> step.isGuess() || step.mayPrecede(atUs));
+            if (!timeline.truth.mayHoldWith(values, atUs, isUnknown)) {
+                fromUs = fromUs != null ? fromUs : Long.valueOf(atUs);
+            } else {
+                returnedUs =
+                        fromUs != null && atUs - fromUs >= timeline.blurUs(fromUs) ? Long.valueOf(atUs) : returnedUs;
+                fromUs = null;
+            }
+        }
+        return returnedUs;
+    }
+
+    /** The latest time at which a match can have ended whose steps an outage has dropped. */
+    private long endBeforeOutageUs() {
+        return alternatives.stream().mapToLong(LineHistory::knownFromUs).max().orElse(LineHistory.EVER_US);
+    }
+
+    /** The alternatives that may have fitted by then. A reading that waited through an outage is dated too early, never too late. */
+    private List<String> mayHaveOutlasted(long endUs) {
+        return alternatives.stream()
+                .filter(track -> track.knownFromUs() < endUs || track.isOfAnotherBuilding())
+                .filter(track -> track.isUnheardAt(endUs)
+                        || track.hasAny(step -> step.atUs() <= endUs
+                                && (track.mayHold(step) || step.watch() == LineHistory.Watch.BLIND)))
+                .map(LineHistory::bag)
+                .toList();
     }
 
     private Optional<Takeover> find(List<LineHistory> group, LineHistory joiner, int index) {

@@ -199,6 +199,9 @@ public final class BagFeeds {
                 }
             }
             for (Feed.Builder fact : facts.values()) {
+                if (!message.getListsAllSetOff()) {
+                    fact.getChangesList().forEach(change -> firings.fedUncounted(change.getBag()));
+                }
                 for (SetOff setOff : message.getSetOffList()) {
                     fact.getChangesList().stream()
                             .filter(change -> change.getBag().equals(setOff.getBag()))
@@ -242,14 +245,14 @@ public final class BagFeeds {
     }
 
     private void push() {
-        List<SetOff> setOffs = firings.takeUntold();
+        PeerMessage setOffs = firings.takeUntold();
         for (Map.Entry<String, Long> follower : List.copyOf(followers.entrySet())) {
             List<BagChange> changes = context.state().shardBags().feed().after(follower.getValue());
             if (changes != null && !changes.isEmpty()) {
                 send(
                         follower.getKey(),
                         Feed.newBuilder().setAfter(follower.getValue()).addAllChanges(changes),
-                        PeerMessage.newBuilder().addAllSetOff(setOffs));
+                        setOffs.toBuilder());
             }
         }
     }

@@ -20,7 +20,7 @@ final class DerivedMatches {
 
     /**
      * Goes on from the log. What that has from before an outage of all coordinators is judged as it stands, and then left behind,
-     * but for a takeover for which a {@code safety} rule has yet to fire.
+     * but for a takeover for which a {@code safety} rule has yet to fire, and a commit whose match an unheard alternative may keep up.
      */
     static DerivedMatches of(Trigger trigger, MatchTimeline.Sight sight, long startUs) {
         // A rule that starts now has steps in the log only if it was set aside, and nobody has followed them since.
@@ -41,6 +41,15 @@ final class DerivedMatches {
         DerivedMatches fresh = new DerivedMatches(trigger, RulePast.getDefaultInstance(), sight, startUs);
         if (owed != null) {
             fresh.timeline.beginWith(owed, old.timeline);
+        }
+        Mark last = old.history.lastCommit();
+        Match current = old.timeline.current();
+        if (last != null
+                && !old.ambiguousMatches
+                        .mayHaveBridged(last.getFiredSteadyUs(), current == null ? Long.MAX_VALUE : current.beginUs())
+                        .isEmpty()
+                && fresh.history.lastCommit() == null) {
+            fresh.history.followsUnconfirmed(last);
         }
         return fresh;
     }
@@ -68,6 +77,9 @@ final class DerivedMatches {
     void observe(MatchTimeline.Sight sight) {
         if (timedTuples != null && timedTuples.endsMatch(timeline, sight, trigger.context.steadyUs())) {
             history.cut();
+        }
+        if (timeline.crowdedTimes.beginsWith(sight, trigger.context.steadyUs())) {
+            verdicts.cameTooLate(sight.changed());
         }
         Long stepUs = history.observe(sight);
         if (stepUs != null) {

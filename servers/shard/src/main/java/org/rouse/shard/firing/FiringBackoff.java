@@ -72,7 +72,11 @@ final class FiringBackoff {
         WHOLE,
         /** A change of leader may have cut it short on its way to the firing of this shard that hands it on. */
         DOUBTED,
-        DOUBTED_ABROAD
+        DOUBTED_ABROAD;
+
+        static Count fromAbroad(boolean isWhole) {
+            return isWhole ? WHOLE : DOUBTED_ABROAD;
+        }
     }
 
     FiringBackoff(LeaderContext context, long rule, RandomGenerator random, Priority priority, Runnable onResume) {
@@ -182,6 +186,12 @@ final class FiringBackoff {
         doubted = true;
     }
 
+    /** So may a stage that the last leader left, which is then taken to carry on the loop that was running. */
+    void setOffUncounted() {
+        doubted = true;
+        wasIdle = false;
+    }
+
     /** Returns the length of the cascade that the firing ended. */
     int committed(boolean reachedDevices) {
         boolean lasts = throttledSinceUs() != null && context.steadyUs() - throttledSinceUs > SLOWS_FURTHER_AFTER_US;
@@ -224,8 +234,7 @@ final class FiringBackoff {
     /** No firing is due, so whatever firings have changed so far has not set it off. */
     void cameToRest() {
         cascade = 0;
-        // A stage that the last leader left may carry a loop on, and does not bring its length.
-        wasIdle = context.state().staged().transactions().isEmpty();
+        wasIdle = true;
         Cascade last = strikingOff == null ? context.state().lastCascade(rule) : null;
         if (last != null && isLive(last)) {
             strikingOff = context.agenda().after(last.getEveryUs() + OVERDUE_US, this::strikeOff);

@@ -36,10 +36,12 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.BagChange;
+import org.rouse.shard.proto.CommitOrigin;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
@@ -71,7 +73,7 @@ public final class Firings {
 
     private final Map<String, SafetyCommand> toldCommands = new HashMap<>();
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
-    private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
+    private final Map<TxnId, Counted> stagedCascades = new HashMap<>();
 
     /** The same for the firings that have just changed a setting's orders, by its bag. */
     private final Map<String, Integer> settingCascades = new HashMap<>();
@@ -82,6 +84,11 @@ public final class Firings {
     private boolean hasFollowedAPlan;
 
     private long followedVersion;
+
+    /** Whether a firing whose count is lost has changed a bag since the last feed was pushed. */
+    private boolean hasLostACount;
+
+    private record Counted(int cascade, FiringBackoff.Count count) {}
 
     public Firings(LeaderContext context, Home home, Watermarks watermarks, RandomGenerator random) {
         this.watermarks = watermarks;
@@ -383,9 +390,11 @@ public final class Firings {
 
     /** A match may end between two stages, so a follow-up carries its firing's cascade on. */
     public void followedUp(Decision followUp) {
-        Integer cascade = stagedCascades.get(followUp.getFollows().getTxn());
-        if (cascade != null) {
-            committed(followUp, cascade, FiringBackoff.Count.DOUBTED);
+        Counted counted = stagedCascades.get(followUp.getFollows().getTxn());
+        if (counted != null) {
+            committed(followUp, counted.cascade, counted.count);
+        } else {
+            setOffUncounted(followUp.getOpsList());
         }
     }
 
@@ -401,23 +410,43 @@ public final class Firings {
 
     /** Another shard's firing carries its cascade on to the rules that watch what it changes here. */
     public void concluding(Conclusion conclusion) {
-        Prepared branch = conclusion.getCommit() ? context.state().prepared(conclusion.getTxn()) : null;
-        if (branch != null && conclusion.hasCascade()) {
-            setOff(
-                    branch.getOpsList(),
-                    conclusion.getCascade(),
-                    conclusion.getCountIsWhole() ? FiringBackoff.Count.WHOLE : FiringBackoff.Count.DOUBTED_ABROAD);
-        } else if (branch != null && !conclusion.getCountIsWhole()) {
-            for (Op op : branch.getOpsList()) {
-                watching.getOrDefault(op.getBag(), List.of()).forEach(trigger -> trigger.firingBackoff.doubt());
-            }
+        if (!conclusion.getCommit()) {
+            return;
         }
+        conclusion.getOriginsList().forEach(this::concluding);
+        if (conclusion.getOriginsList().stream()
+                .noneMatch(origin -> origin.getTxn().equals(conclusion.getTxn()))) {
+            CommitOrigin.Builder origin =
+                    CommitOrigin.newBuilder().setTxn(conclusion.getTxn()).setCountIsWhole(conclusion.getCountIsWhole());
+            concluding((conclusion.hasCascade() ? origin.setCascade(conclusion.getCascade()) : origin).build());
+        }
+    }
+
+    private void concluding(CommitOrigin origin) {
+        Prepared branch = context.state().prepared(origin.getTxn());
+        if (branch != null && origin.hasCascade()) {
+            setOff(branch.getOpsList(), origin.getCascade(), FiringBackoff.Count.fromAbroad(origin.getCountIsWhole()));
+        } else if (branch != null && !origin.getCountIsWhole()) {
+            setOffUncounted(branch.getOpsList());
+        }
+    }
+
+    private void setOffUncounted(List<Op> ops) {
+        for (Op op : ops) {
+            hasLostACount |= context.plan().exported().contains(op.getBag());
+            watching.getOrDefault(op.getBag(), List.of()).forEach(trigger -> trigger.firingBackoff.setOffUncounted());
+        }
+    }
+
+    /** A feed has changed this bag, and does not say whether a firing did that. */
+    void fedUncounted(String bag) {
+        watching.getOrDefault(bag, List.of()).forEach(trigger -> trigger.firingBackoff.doubt());
     }
 
     void committed(Decision decision, int cascade, FiringBackoff.Count count) {
         if (context.state().staged().transactions().contains(decision.getTxn())) {
             stagedCascades.keySet().retainAll(context.state().staged().transactions());
-            stagedCascades.put(decision.getTxn(), cascade);
+            stagedCascades.put(decision.getTxn(), new Counted(cascade, count));
         }
         setOff(decision.getOpsList(), cascade, count);
     }
@@ -442,6 +471,7 @@ public final class Firings {
                             .setBag(op.getBag())
                             .setPut(put)
                             .setCascade(cascade)
+                            .setCountIsWhole(count == FiringBackoff.Count.WHOLE)
                             .build());
                 }
             }
@@ -463,7 +493,7 @@ public final class Firings {
         setOff(
                 new LoopSense.Change(fed.getBag(), by.getPut() ? put : List.of(), taken),
                 by.getCascade(),
-                FiringBackoff.Count.DOUBTED_ABROAD);
+                FiringBackoff.Count.fromAbroad(by.getCountIsWhole()));
     }
 
     private void setOff(LoopSense.Change change, int cascade, FiringBackoff.Count count) {
@@ -473,8 +503,12 @@ public final class Firings {
     }
 
     /** What firings have done to followed bags since the last call. */
-    List<SetOff> takeUntold() {
-        List<SetOff> taken = List.copyOf(untold);
+    PeerMessage takeUntold() {
+        PeerMessage taken = PeerMessage.newBuilder()
+                .addAllSetOff(untold)
+                .setListsAllSetOff(!hasLostACount)
+                .build();
+        hasLostACount = false;
         untold.clear();
         return taken;
     }

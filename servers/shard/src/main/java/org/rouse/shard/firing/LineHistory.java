@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
@@ -29,7 +29,8 @@ final class LineHistory {
     /** The time of a first step that is presumed to have stood for ever. */
     static final long EVER_US = Long.MIN_VALUE / 2;
 
-    private static final int MOST_TUPLES = 16;
+    /** How many tuples a step keeps, if a late change of another bag may have to be set beside them. */
+    private static final int MOST_COMPARED = 512;
 
     final Line.Seek line;
 
@@ -44,6 +45,7 @@ final class LineHistory {
 
     private final List<Step> steps = new ArrayList<>(2);
     private final boolean mayComeLate;
+    private final int mostTuples;
     private long lastChangedUs = EVER_US;
     private long loggedWatermarkUs = EVER_US;
     /** What its bag held at the end of a blind time, until the line's point has a newer reading. */
@@ -60,6 +62,8 @@ final class LineHistory {
         OBSERVED,
         /** The device observed, but a pause or a lost feed kept the rule from following it. */
         UNFOLLOWED,
+        /** The device had yet to be read for the first time. */
+        UNREAD,
         /** The device was without power or room, so its room may have changed and changed back. */
         BLIND,
         /** The log has only a summary. By that the line failed at some time, so the step shows it failing, but it may have held at others. */
@@ -76,20 +80,6 @@ final class LineHistory {
     record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs) {
         Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
             this(atUs, tuples, isCrowded, isGuess, watch, 0);
-        }
-
-        static Step of(RulePast.Step logged) {
-            return new Step(
-                    logged.getAtSteadyUs(),
-                    logged.getTuplesList().stream().map(Protos::entry).toList(),
-                    logged.getTooManyTuples(),
-                    logged.getTimeIsAGuess(),
-                    logged.getSkipped()
-                            ? Watch.SKIPPED
-                            : logged.getBlind()
-                                    ? Watch.BLIND
-                                    : logged.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED,
-                    logged.getLateByUs());
         }
 
         boolean mayBeLate() {
@@ -110,7 +100,7 @@ final class LineHistory {
         }
 
         boolean isUnobserved() {
-            return watch == Watch.UNFOLLOWED || watch == Watch.BLIND;
+            return watch == Watch.UNFOLLOWED || watch == Watch.UNREAD || watch == Watch.BLIND;
         }
 
         boolean isSkipped() {
@@ -120,23 +110,18 @@ final class LineHistory {
         Step dated(long newUs, boolean guess) {
             return new Step(newUs, tuples, isCrowded, guess, Watch.OBSERVED);
         }
-
-        RulePast.Step.Builder logged(int clusterVersion) {
-            RulePast.Step.Builder step = RulePast.Step.newBuilder()
-                    .setAtSteadyUs(atUs)
-                    .setTooManyTuples(isCrowded)
-                    .setTimeIsAGuess(isGuess)
-                    .setLateByUs(lateByUs)
-                    .setSkipped(isSkipped())
-                    .setUnobserved(isUnobserved() && clusterVersion >= 4)
-                    .setBlind(watch == Watch.BLIND && clusterVersion >= 4);
-            tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
-            return step;
-        }
     }
 
-    /** @param ofItsBag all the rule's lines on its bag. Each is tried on its tuples, so an old one stands only for a newer that none can tell from it */
-    LineHistory(LeaderContext context, Watermarks watermarks, Line.Seek line, List<Line.Seek> ofItsBag) {
+    /**
+     * @param ofItsBag all the rule's lines on its bag. Each is tried on its tuples, so an old one stands only for a newer that none can tell from it
+     * @param meetsLateChanges whether a line on another bag may come late
+     */
+    LineHistory(
+            LeaderContext context,
+            Watermarks watermarks,
+            Line.Seek line,
+            List<Line.Seek> ofItsBag,
+            boolean meetsLateChanges) {
         this.context = context;
         this.watermarks = watermarks;
         this.line = line;
@@ -147,16 +132,28 @@ final class LineHistory {
         takenFromBag =
                 (int) ofItsBag.stream().filter(other -> other.is(Line.Verb.GET)).count();
         mayComeLate = watermarks.mayComeLate(line);
+        mostTuples = meetsLateChanges && hasVariables && context.clusterVersion() >= 5
+                ? MOST_COMPARED
+                : LoggedSteps.MOST_TUPLES;
         gaps = countGaps(true);
         blindGaps = countGaps(false);
         lastSkipped = skippedByDevice();
     }
 
     void begin(Step first) {
-        OperatorNotes.Change change = context.state().notes().lastChange(bag());
-        lastChangedUs =
-                context.plan().imports(bag()) ? context.steadyUs() : change == null ? EVER_US : change.steadyUs();
+        lastChangedUs = context.plan().imports(bag()) ? context.steadyUs() : loggedChangeUs();
         add(first);
+    }
+
+    /** When the log last changed its bag, if that is one of this building's. */
+    long loggedChangeUs() {
+        OperatorNotes.Change change = context.state().notes().lastChange(bag());
+        return change == null ? EVER_US : change.steadyUs();
+    }
+
+    /** Nothing shows how the line stood before this time, if its first step is older. */
+    long knownFromUs() {
+        return lastChangedUs;
     }
 
     /** Replaces the first step, which the log does not have yet. */
@@ -165,14 +162,18 @@ final class LineHistory {
         first.forEach(this::add);
     }
 
-    void resume(RulePast.Line logged) {
-        logged.getStepsList().forEach(step -> steps.add(Step.of(step)));
+    void resume(RulePast.Line logged, Step seen) {
+        steps.addAll(LoggedSteps.read(logged.getStepsList(), seen));
         loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
         lastChangedUs = logged.hasKnownFromSteadyUs() ? logged.getKnownFromSteadyUs() : EVER_US;
     }
 
     String bag() {
         return line.bag();
+    }
+
+    boolean isOfAnotherBuilding() {
+        return context.plan().imports(bag());
     }
 
     List<Step> steps() {
@@ -268,7 +269,7 @@ final class LineHistory {
     /** What these bags show the line, as a step that has yet to be dated. One tuple stands for all if the line asks nothing more of it. */
     Step look(Bags bags, Matcher.@Nullable Solution match) {
         Iterator<Entry> found = bags.find(bag(), pattern);
-        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1 + takenFromBag;
+        int most = hasVariables || line.is(Line.Verb.GET) ? mostTuples : 1 + takenFromBag;
         List<Entry> tuples = new ArrayList<>(1);
         while (tuples.size() < most && found.hasNext()) {
             tuples.add(found.next());
@@ -319,9 +320,20 @@ final class LineHistory {
         blindGaps = countGaps(false);
         boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
-        add(new Step(fromUs, last().tuples, last().isCrowded, false, isBlind ? Watch.BLIND : Watch.UNFOLLOWED));
+        Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
+        add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
         unrenewed = isBlind && mayHold(last()) ? readings() : null;
         return true;
+    }
+
+    /** Asked as its device joins, which is logged before the first reading. Of another building's device only the bag is known. */
+    private boolean hasNeverBeenRead() {
+        return context.plan().devices().containsKey(bag())
+                ? context.state().device(bag()).incarnation() == 1
+                        || (mayComeLate && last().tuples.isEmpty() && readings().isEmpty())
+                : !line.fields().isEmpty()
+                        && last().tuples.isEmpty()
+                        && readings().isEmpty();
     }
 
     /** Whether its point has just been read for the first time since a blind time. That is a step, even if the line fits as before. */
@@ -394,10 +406,14 @@ final class LineHistory {
     }
 
     /** The steps that the log lacks, or all. The log is taken to have them from now on. */
-    RulePast.Line.Builder takeNews(boolean whole, boolean withWatermark) {
+    RulePast.Line.Builder takeNews(boolean whole, boolean withWatermark, LongPredicate matchedAt) {
         int kept = whole ? 0 : Math.max(0, steps.size() - unlogged);
         RulePast.Line.Builder news = RulePast.Line.newBuilder().setKept(kept);
-        steps.subList(kept, steps.size()).forEach(step -> news.addSteps(step.logged(context.clusterVersion())));
+        for (int index = kept; index < steps.size(); index++) {
+            Step step = steps.get(index);
+            Step before = index == 0 ? null : steps.get(index - 1);
+            news.addSteps(LoggedSteps.write(before, step, matchedAt.test(step.atUs), context.clusterVersion()));
+        }
         unlogged = 0;
         if (lastChangedUs > steps.get(0).atUs && context.clusterVersion() >= 4) {
             news.setKnownFromSteadyUs(lastChangedUs);

@@ -18,7 +18,7 @@ import org.rouse.shard.state.Lists;
  * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
- * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has a blind or skipped time, or a late date, to account for.
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has an unwatched or skipped time, or a late date, to account for.
  */
 final class MatchHistory {
     final MatchTimeline timeline;
@@ -27,6 +27,7 @@ final class MatchHistory {
     private final long id;
 
     private final boolean hasAlternatives;
+    private final boolean isTimed;
 
     /** The matches that have committed or are on record as missed, and so need no verdict. */
     private final NavigableSet<Long> settled = new TreeSet<>();
@@ -64,6 +65,7 @@ final class MatchHistory {
         timeline = new MatchTimeline(context, watermarks, rule, past, sight, startUs);
         isInTheLog = context.state().pasts().of(id).getLinesCount() > 0;
         hasAlternatives = Alternatives.occurIn(rule.when());
+        isTimed = !rule.dwell().isZero();
         hasNews = past.getLinesCount() == 0;
         settled.addAll(past.getRecordedSteadyUsList());
         firsts.addAll(past.getFirstsSteadyUsList());
@@ -141,6 +143,12 @@ final class MatchHistory {
         lastCommit = mark;
         hasNews = true;
         settle(mark.getFiredSteadyUs());
+    }
+
+    /** A match from before an outage committed, and some alternative had yet to confirm its end. It precedes every step. */
+    void followsUnconfirmed(Mark commit) {
+        lastCommit =
+                commit.toBuilder().setFiredSteadyUs(LineHistory.EVER_US - 1).build();
     }
 
     /** Some of the match may have been forgotten while the firing was under way. */
@@ -240,6 +248,7 @@ final class MatchHistory {
                 ? Lists.any(
                         timeline.tracks,
                         track -> track.wasBlind()
+                                || (isTimed && track.hasAny(step -> step.watch() == LineHistory.Watch.UNFOLLOWED))
                                 || track.hasAny(LineHistory.Step::isSkipped)
                                 || track.hasAny(LineHistory.Step::mayBeLate))
                 : !timeline.tracks.isEmpty()) {
@@ -274,8 +283,8 @@ final class MatchHistory {
     private void log() {
         boolean isVersion4 = context.clusterVersion() >= 4;
         RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
-        timeline.tracks.forEach(
-                track -> news.addLines(track.takeNews(logsWhole || !isInTheLog, isVersion4 && hasAlternatives)));
+        timeline.tracks.forEach(track -> news.addLines(track.takeNews(
+                logsWhole || !isInTheLog, isVersion4 && hasAlternatives, atUs -> timeline.matchAt(atUs) != null)));
         logsWhole = false;
         isInTheLog = true;
         if (lastCommit != null) {

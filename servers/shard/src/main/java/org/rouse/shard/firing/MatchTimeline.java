@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -43,6 +44,7 @@ final class MatchTimeline {
     private static final int MOST_NEEDED_STEPS = 512;
 
     final List<LineHistory> tracks = new ArrayList<>(0);
+    final CrowdedTimes crowdedTimes = new CrowdedTimes(tracks);
     final WhenTruth truth;
     final boolean isOnOneBag;
 
@@ -107,9 +109,16 @@ final class MatchTimeline {
                 .map(Line.Seek.class::cast)
                 .toList();
         Map<String, List<Line.Seek>> byBag = seeks.stream().collect(Collectors.groupingBy(Line.Seek::bag));
-        if (!rule.dwell().isZero() || seeks.stream().anyMatch(watermarks::mayComeLate)) {
-            seeks.forEach(line ->
-                    tracks.add(new LineHistory(context, watermarks, line, requireNonNull(byBag.get(line.bag())))));
+        Set<String> lateBags = seeks.stream()
+                .filter(watermarks::mayComeLate)
+                .map(Line.Seek::bag)
+                .collect(Collectors.toSet());
+        if (!rule.dwell().isZero() || !lateBags.isEmpty()) {
+            for (Line.Seek line : seeks) {
+                boolean meetsLateChanges = lateBags.size() > (lateBags.contains(line.bag()) ? 1 : 0);
+                tracks.add(new LineHistory(
+                        context, watermarks, line, requireNonNull(byBag.get(line.bag())), meetsLateChanges));
+            }
         }
         isOnOneBag = byBag.size() == 1;
         truth = new WhenTruth(rule.when(), tracks);
@@ -117,7 +126,7 @@ final class MatchTimeline {
         for (int index = 0; index < tracks.size(); index++) {
             LineHistory track = tracks.get(index);
             if (past.getLinesCount() > 0) {
-                track.resume(past.getLines(index));
+                track.resume(past.getLines(index), track.look(sight.bags, sight.match));
             } else {
                 track.begin(track.look(sight.bags, sight.match).dated(startUs, false));
             }

@@ -41,7 +41,7 @@ final class MatchTimer {
         }
         long observedUs = observedSinceUs(timeline, match);
         countRestart(observedUs);
-        sinceUs = Math.max(sinceUs, observedUs);
+        sinceUs = timeline.crowdedTimes.knownFromUs(Math.max(sinceUs, observedUs));
         sinceUs = latestUs(timeline, sinceUs);
         Mark mark = trigger.context.state().mark(trigger.id);
         if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
@@ -59,7 +59,8 @@ final class MatchTimer {
     }
 
     /** Shows the log a match that has yet to fire. Only one with a timer needs a mark, or one whose next firing must find its alarm. */
-    void mark(long beganUs, long sinceUs) {
+    void mark(DerivedMatches derived, Match match, long sinceUs) {
+        long beganUs = derived.timeline.beganUs(match);
         LeaderContext context = trigger.context;
         Mark mark = context.state().mark(trigger.id);
         if (trigger.dwellUs() == 0) {
@@ -84,6 +85,7 @@ final class MatchTimer {
                 : Mark.newBuilder()
                         .setRule(trigger.id)
                         .setMatching(true)
+                        .setWasDue(context.clusterVersion() >= 5 && derived.verdicts.isInheritedDebt(match))
                         .setBeganSteadyUs(beganUs)
                         .setBeganWallUs(context.wallUs(beganUs));
         context.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));

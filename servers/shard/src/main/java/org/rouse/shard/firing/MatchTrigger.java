@@ -28,6 +28,7 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Rest;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -107,16 +108,20 @@ final class MatchTrigger extends Trigger {
             commit = fired(context.steadyUs(), match.beginUs(), signature).build();
             derived.history.served(commit);
         }
+        if (commit != null && isOutgrownByAll(derived, commit)) {
+            derived.history.outdate();
+            commit = derived.history.commitIn(match);
+        }
         if (commit == null) {
             long sinceUs = timer.sinceUs(derived, match, firing == null ? takeover : null);
-            timer.mark(derived.timeline.beganUs(match), sinceUs);
+            timer.mark(derived, match, sinceUs);
             fireWhenDue(derived, match, new Due(sinceUs, sinceUs + dwellUs(), signature, true), List.of());
         } else if (!commit.getFired() || !givesTheSame(commit, signature)) {
             // A value in the middle of a backlog is long gone, and the next may be the one that has fired.
             if (context.steadyUs() - (changedUs != null ? changedUs : context.steadyUs()) < MatchTimeline.BLUR_US) {
                 outgrow(derived.history, commit);
             }
-            timer.mark(derived.timeline.beganUs(match), commit.getSinceSteadyUs());
+            timer.mark(derived, match, commit.getSinceSteadyUs());
             fireWhenDue(
                     derived,
                     match,
@@ -209,6 +214,30 @@ final class MatchTrigger extends Trigger {
                 history.outdate();
             }
         });
+    }
+
+    /** Whether its values have left every alternative, and come back. Those that may have kept them up unheard are asked. */
+    private boolean isOutgrownByAll(DerivedMatches derived, Mark commit) {
+        if (!commit.getFired() || !Lists.any(used, choice::decides)) {
+            return false;
+        }
+        Map<String, Value> values = firedWith(commit);
+        values.keySet().removeAll(context.plan().letInputs(rule));
+        Long leftUs = derived.ambiguousMatches.leftAndReturnedUs(values, commit.getFiredSteadyUs(), false);
+        if (leftUs == null) {
+            return false;
+        }
+        if (derived.ambiguousMatches.leftAndReturnedUs(values, commit.getFiredSteadyUs(), true) != null) {
+            return true;
+        }
+        derived.inquiries.askAfterEnd(
+                leftUs,
+                derived.timeline.tracks.stream()
+                        .filter(track -> track.isUnheardAt(leftUs))
+                        .map(LineHistory::bag)
+                        .distinct()
+                        .toList());
+        return false;
     }
 
     private void rest(Mark commit) {

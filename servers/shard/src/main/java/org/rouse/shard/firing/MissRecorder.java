@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Entry;
 
@@ -66,6 +68,8 @@ final class MissRecorder {
         lateDates = new LateDates(trigger, history, match -> wasDue(match) || (dwellUs == 0 && stillWaits(match)));
         Match first = timeline.current();
         firstBeganUs = first == null ? LineHistory.EVER_US : timeline.beganUs(first);
+        Mark mark = context.state().mark(trigger.id);
+        inheritsDebt = mark != null && mark.getWasDue();
     }
 
     void inheritDebt() {
@@ -77,11 +81,13 @@ final class MissRecorder {
         long neededUs = Long.MAX_VALUE;
         for (Match match : timeline.matches()) {
             if (!match.isOpen() && !history.isSettled(match) && wasDue(match) && !judge(match)) {
-                neededUs = Math.min(neededUs, match.beginUs() - 1);
+                neededUs = Math.min(neededUs, Math.min(match.beginUs() - 1, doubtedFromUs(match)));
+            } else if (!history.isSettled(match) && match.isOpen()) {
+                neededUs = Math.min(neededUs, doubtedFromUs(match));
             }
             tellOfRepeats(match);
         }
-        for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
+        for (LineHistory track : timeline.isOnOneBag && dwellUs == 0 ? List.<LineHistory>of() : timeline.tracks) {
             Step gap = track.at(track.last().atUs() - 1);
             if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + MatchTimeline.BLUR_US)) {
                 neededUs = Math.min(neededUs, gap.atUs());
@@ -98,6 +104,56 @@ final class MissRecorder {
             }
         }
         return Math.min(neededUs, lateDates.judge());
+    }
+
+    /** From when the steps are needed that would put a verdict on this match in doubt. */
+    private long doubtedFromUs(Match match) {
+        if (!mayProlong(match).isEmpty()) {
+            return LineHistory.EVER_US;
+        }
+        long fromUs = Long.MAX_VALUE;
+        for (LineHistory track : dwellUs == 0 || history.wasOwed(match) ? List.<LineHistory>of() : timeline.tracks) {
+            Step gap = gapBefore(track, match);
+            if (gap != null) {
+                fromUs = Math.min(fromUs, gap.atUs());
+            } else if (track.hasAny(step -> step.isUnobserved() && step.atUs() >= match.beginUs())) {
+                fromUs = Math.min(fromUs, match.beginUs());
+            }
+        }
+        return fromUs;
+    }
+
+    /** The alternatives by which it may be the very match that committed before an outage. */
+    private List<String> mayProlong(Match match) {
+        Mark last = history.lastCommit();
+        return last == null || last.getFiredSteadyUs() >= LineHistory.EVER_US
+                ? List.of()
+                : ambiguousMatches.mayHaveBridged(last.getFiredSteadyUs(), match.beginUs());
+    }
+
+    /** The time in which a device waited to join again, if the reading with which it joined began this match. */
+    private @Nullable Step gapBefore(LineHistory track, Match match) {
+        Step joined = track.at(match.beginUs() - 1);
+        Step gap = track.at(joined.atUs() - 1);
+        return track.stepsAt(match.beginUs())
+                        && gap.watch() == LineHistory.Watch.UNFOLLOWED
+                        && match.beginUs() - joined.atUs() < FIRST_READING_US
+                ? gap
+                : null;
+    }
+
+    /** The bags whose readings are dated by their joins, and may have stood for long enough before to make this match due. */
+    private List<String> joinedTooLate(Match match) {
+        long dueFromUs = match.endUs() - dwellUs;
+        return bagsOf(track -> {
+            Step gap = gapBefore(track, match);
+            return gap != null
+                    && dueFromUs >= gap.atUs()
+                    && dueFromUs < match.beginUs()
+                    && timeline.truth.times(dueFromUs, match.beginUs()).stream()
+                            .allMatch(atUs -> timeline.truth.mayHold(
+                                    atUs, other -> other.bag().equals(track.bag())));
+        });
     }
 
     /** The steps are about to go, so nothing can be waited for. */
@@ -118,15 +174,14 @@ final class MissRecorder {
         for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
             if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
                 if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
-                    cameTooLate(track);
+                    cameTooLate(track.bag());
                 }
             }
         }
     }
 
-    private void cameTooLate(LineHistory track) {
-        failures.mayHaveMissed(
-                rule, "readings of " + track.bag() + " came too late to tell", List.of(track.bag()), true);
+    void cameTooLate(String bag) {
+        failures.mayHaveMissed(rule, "readings of " + bag + " came too late to tell", List.of(bag), true);
     }
 
     /** A line that still holds may have begun to in time for a match that the others have ended and forgotten. False while it waits. */
@@ -151,7 +206,7 @@ final class MissRecorder {
             return false;
         }
         judgedStartsUs.put(track, fromUs);
-        cameTooLate(track);
+        cameTooLate(track.bag());
         return true;
     }
 
@@ -197,7 +252,10 @@ final class MissRecorder {
         }
         Long sinceUs = null;
         for (long atUs : timeline.truth.times(Math.max(track.unwatchedSinceUs(gap), timeline.horizonUs()), backUs)) {
-            if (timeline.truth.mayHold(atUs, track::equals)) {
+            if (Lists.any(
+                    timeline.truth.groups(), group -> group.size() == 1 && isUnreadBeside(track, group.get(0), atUs))) {
+                sinceUs = null;
+            } else if (timeline.truth.mayHold(atUs, track::equals)) {
                 sinceUs = sinceUs == null && timeline.matchAt(atUs) == null ? Long.valueOf(atUs) : sinceUs;
                 sinceUs = timeline.matchAt(atUs) == null ? sinceUs : null;
             } else if (sinceUs != null
@@ -211,7 +269,14 @@ final class MissRecorder {
         return false;
     }
 
-    private boolean isInheritedDebt(Match match) {
+    /** A device that has never been read shows no tuple, which is no sign that its {@code none} held. */
+    private static boolean isUnreadBeside(LineHistory track, LineHistory other, long atUs) {
+        return !other.bag().equals(track.bag())
+                && (other.at(atUs).watch() == LineHistory.Watch.UNREAD
+                        || other.hasAny(step -> step.watch() == LineHistory.Watch.UNREAD && step.atUs() > atUs));
+    }
+
+    boolean isInheritedDebt(Match match) {
         return inheritsDebt && timeline.beganUs(match) == firstBeganUs;
     }
 
@@ -220,7 +285,9 @@ final class MissRecorder {
             return true;
         }
         if (dwellUs > 0) {
-            return match.endUs() - timeline.beganUs(match) >= dwellUs || isSqueezed(match);
+            return match.endUs() - timeline.beganUs(match) >= dwellUs
+                    || isSqueezed(match)
+                    || !joinedTooLate(match).isEmpty();
         }
         return !stillWaits(match)
                 && (history.wasOwed(match)
@@ -246,7 +313,9 @@ final class MissRecorder {
     /** False while it waits. */
     private boolean judge(Match match) {
         boolean needsRecord = !history.wasAttempted(match);
-        if (needsRecord || failures.callsAPerson(rule)) {
+        boolean isToldAlready =
+                !timeline.crowdedTimes.lateWithin(match.endUs(), match.endUs()).isEmpty();
+        if (!isToldAlready && (needsRecord || failures.callsAPerson(rule))) {
             boolean isSure = isSure(match);
             List<String> unheard =
                     isSure && surelyBegan(match) ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
@@ -254,8 +323,17 @@ final class MissRecorder {
                 return false;
             }
             Long crossedWallUs = history.crossedWallUs(match);
+            List<String> prolonging = mayProlong(match);
+            List<String> joined = joinedTooLate(match);
             if (!isSure && !unheard.isEmpty()) {
                 lacksAnswers("", unheard, needsRecord);
+            } else if (!prolonging.isEmpty()) {
+                String why =
+                        "the match before it may or may not have ended while " + FailureLog.wentUnheard(prolonging);
+                failures.mayHaveMissed(rule, why, prolonging, needsRecord);
+            } else if (!isSure && !joined.isEmpty()) {
+                String why = "it may have begun while " + String.join(", ", joined) + " waited to join";
+                failures.mayHaveMissed(rule, why, joined, needsRecord);
             } else if (!isSure && crossedWallUs != null) {
                 String why = "its timer was running when all coordinators went down, for a match that began at "
                         + Instant.ofEpochSecond(crossedWallUs / 1_000_000);
@@ -288,7 +366,8 @@ final class MissRecorder {
         if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) {
             return true;
         }
-        return isSurelyBounded(match, match.beginUs() - 1)
+        return mayProlong(match).isEmpty()
+                && isSurelyBounded(match, match.beginUs() - 1)
                 && isSurelyBounded(match, match.endUs())
                 && surelyLasted(match);
     }

@@ -15,7 +15,7 @@ import org.rouse.shard.leading.LeaderContext;
  * {@code alarm} a hold keeps back, since a hold may last for days and shows as no fault.
  *
  * <pre>
- * untried --a firing starts--> tried --it aborts--> on record
+ * untried --a firing starts--> tried --it aborts--> on record      untried --it has to wait for long--> on record
  * </pre>
  */
 final class OwedFiring {
@@ -64,6 +64,11 @@ final class OwedFiring {
             stage = Stage.ON_RECORD;
             lastAbort = decision;
         }
+    }
+
+    /** A record says why it is not tried. */
+    void explained() {
+        stage = Stage.ON_RECORD;
     }
 
     boolean isOnRecord() {

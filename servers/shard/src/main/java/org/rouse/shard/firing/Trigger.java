@@ -96,6 +96,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private final Spender spender;
 
     private final LoopSense loopSense;
+    private final LongWaits longWaits;
 
     private Loop.@Nullable Timer enabling;
 
@@ -134,6 +135,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
                 followsAState(),
                 Protos.urgency(rule.priority()),
                 rule.deadline().toNanos() / 1000);
+        longWaits = new LongWaits(this, bags, spender);
         changed = watched.isEmpty() ? "" : watched.get(0);
     }
 
@@ -260,6 +262,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     final boolean mayFire() {
         if (owed != null) {
             owed.watch(this::holdup);
+            longWaits.note(owed);
         }
         if (context.isPaused()
                 || context.steadyUs() < handedOverUntilUs
@@ -318,13 +321,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         return OptionalInt.of(firingBackoff.cascade());
     }
 
-    /** A feed that is sent again has no counts. */
     @Override
     public final boolean isCountWhole() {
-        return !firingBackoff.isDoubted()
-                && watched.stream()
-                        .allMatch(bag -> Names.belongsToNoBuilding(bag)
-                                || Names.building(bag).equals(context.building()));
+        return !firingBackoff.isDoubted();
     }
 
     /** A firing with so many before it has made this change. */

@@ -19,6 +19,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 
 /**
  * Whether a rule's {@code when} was met at some time, by the steps of its lines. Some lines may be unknown, so there are three answers: it
@@ -57,15 +58,19 @@ final class WhenTruth {
     /** The events that a firing would have taken, or null if the lines were not met. */
     @Nullable
     List<Effect.Take> presumed(long atUs) {
-        return solve(atUs, NO_LINE, NO_LINE);
+        return solve(atUs, Map.of(), NO_LINE, NO_LINE);
     }
 
     boolean holds(long atUs, Predicate<LineHistory> unknown) {
-        return solve(atUs, unknown, NO_LINE) != null;
+        return solve(atUs, Map.of(), unknown, NO_LINE) != null;
     }
 
     boolean mayHold(long atUs, Predicate<LineHistory> unknown) {
-        return solve(atUs, NO_LINE, unknown) != null;
+        return mayHoldWith(Map.of(), atUs, unknown);
+    }
+
+    boolean mayHoldWith(Map<String, Value> values, long atUs, Predicate<LineHistory> unknown) {
+        return solve(atUs, values, NO_LINE, unknown) != null;
     }
 
     /** The times between these two at which the answer can change, beginning with the first. */
@@ -81,7 +86,8 @@ final class WhenTruth {
         return times.headSet(untilUs, false);
     }
 
-    private @Nullable List<Effect.Take> solve(long atUs, Predicate<LineHistory> unmet, Predicate<LineHistory> met) {
+    private @Nullable List<Effect.Take> solve(
+            long atUs, Map<String, Value> values, Predicate<LineHistory> unmet, Predicate<LineHistory> met) {
         List<Line> lines = new ArrayList<>(when.size());
         List<Effect.Take> events = new ArrayList<>(0);
         Set<String> unbound = new HashSet<>();
@@ -113,7 +119,7 @@ final class WhenTruth {
                 unbound.addAll(first.variables());
             }
         }
-        if (!(Matcher.solve(lines, Map.of(), bagsAt(atUs, unmet)) instanceof Matcher.Solution solution)) {
+        if (!(Matcher.solve(lines, values, bagsAt(atUs, unmet)) instanceof Matcher.Solution solution)) {
             return null;
         }
         events.addAll(MatchTimeline.eventsIn(solution.effects()));
@@ -124,11 +130,13 @@ final class WhenTruth {
         return (bag, pattern) -> {
             Set<Entry> found = new LinkedHashSet<>();
             for (LineHistory track : byBag.getOrDefault(bag, List.of())) {
-                if (!hidden.test(track)) {
-                    found.addAll(track.at(atUs).tuples());
+                for (Entry entry :
+                        hidden.test(track) ? List.<Entry>of() : track.at(atUs).tuples()) {
+                    if (pattern.fits(entry.tuple())) {
+                        found.add(entry);
+                    }
                 }
             }
-            found.removeIf(entry -> !pattern.fits(entry.tuple()));
             return found.iterator();
         };
     }

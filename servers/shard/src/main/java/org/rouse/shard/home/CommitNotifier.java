@@ -13,6 +13,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.participant.OwedParts;
 import org.rouse.shard.participant.TimedParts;
+import org.rouse.shard.proto.CommitOrigin;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
@@ -29,6 +30,9 @@ import org.rouse.shard.state.StagedParts;
 public final class CommitNotifier {
     private static final long REPEAT_AFTER_US = 1_000_000;
 
+    /** A word has the origins of so many commits before its own, so that a long chain on one counter stays cheap. */
+    private static final int MOST_IMPLIED = 4;
+
     private final LeaderContext context;
     private final ShardSender peers;
     private final TimedParts timedParts;
@@ -42,7 +46,8 @@ public final class CommitNotifier {
     }
 
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
-    Decided owedBy(TxnId txn, Collection<BranchHandle> shares, List<List<WatchedWrite>> watched) {
+    Decided owedBy(
+            TxnId txn, TransactionSpec.Owner owner, Collection<BranchHandle> shares, List<List<WatchedWrite>> watched) {
         Decided.Builder decided = Decided.newBuilder();
         boolean countsAtHome = false;
         int writers = 0;
@@ -63,9 +68,15 @@ public final class CommitNotifier {
                         .setToken(share.token());
                 if (share.progress.getAfterCount() > 0) {
                     delivery.addAllSpreads(unheardSpreadsBefore(share))
+                            .addAllOrigins(unheardOriginsBefore(share))
                             .setAfterTimed(share.progress.getAfterList().stream()
                                     .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
                                     .anyMatch(CommitNotifier::involvesTimings));
+                }
+                if (context.clusterVersion() >= 5
+                        && (share.progress.getWatchedWritesCount() > 0
+                                || owner.cascade().orElse(0) > 0)) {
+                    delivery.addOrigins(origin(txn, owner));
                 }
                 if (decided.hasSpread() && share.progress.getWatchedWritesCount() > 0) {
                     delivery.addSpreads(decided.getSpread());
@@ -84,6 +95,26 @@ public final class CommitNotifier {
                         unheard(spread.getTxn(), share.building).findAny().isPresent())
                 .distinct()
                 .toList();
+    }
+
+    private List<CommitOrigin> unheardOriginsBefore(BranchHandle share) {
+        List<CommitOrigin> all = share.progress.getAfterList().stream()
+                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+                .flatMap(delivery -> delivery.getOriginsList().stream())
+                .filter(origin ->
+                        unheard(origin.getTxn(), share.building).findAny().isPresent())
+                .distinct()
+                .toList();
+        return all.subList(Math.max(0, all.size() - MOST_IMPLIED), all.size());
+    }
+
+    private CommitOrigin.Builder origin(TxnId txn, TransactionSpec.Owner owner) {
+        CommitOrigin.Builder origin = CommitOrigin.newBuilder()
+                .setTxn(txn)
+                .setDecidedSteadyUs(context.steadyUs())
+                .setCountIsWhole(owner.isCountWhole());
+        owner.cascade().ifPresent(origin::setCascade);
+        return origin;
     }
 
     private static boolean involvesTimings(Delivery delivery) {
@@ -196,7 +227,9 @@ public final class CommitNotifier {
         of(inquiry.getTxn()).stream()
                 .filter(delivery ->
                         delivery.getBuilding().equals(building) && delivery.getToken() == inquiry.getToken())
-                .forEach(delivery -> answer.setCommit(true).addAllSpreads(delivery.getSpreadsList()));
+                .forEach(delivery -> answer.setCommit(true)
+                        .addAllSpreads(delivery.getSpreadsList())
+                        .addAllOrigins(delivery.getOriginsList()));
         context.log()
                 .afterBarrier(
                         () -> peers.send(building, PeerMessage.newBuilder().setConclusion(answer)));
@@ -235,6 +268,7 @@ public final class CommitNotifier {
                         .setToken(delivery.getToken())
                         .setStage(open > 0 && isShared(delivery.getTxn(), open) ? open - 1 : open)
                         .addAllSpreads(delivery.getSpreadsList())
+                        .addAllOrigins(delivery.getOriginsList())
                         .setAfterTimed(delivery.getAfterTimed())
                         .setCommit(true));
         // The stage may have only just started, so the timings are read afresh.

@@ -55,7 +55,7 @@ final class RoundDecision {
         transaction.commit(
                 script.inLineOrder(ops),
                 shares.voteAgeMs(),
-                home.deliveries.owedBy(transaction.id, shares.all(), watched),
+                home.deliveries.owedBy(transaction.id, transaction.work.owner(), shares.all(), watched),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }
 

@@ -211,7 +211,7 @@ public final class Proposals {
         if (lagUs() >= SlowCommits.SLOW_US) {
             SlowCommits.dateOwn(context, batch.entry.getFactsList());
         }
-        long waitedUs = lagUs() + context.suspendDetector().lostSinceUs(batch.entry.getSteadyUs());
+        long waitedUs = lagUs() + context.suspendDetector().lostSinceUs(batch.entry.getSteadyUs() - 1);
         justStale = StaleVotes.among(batch.entry.getFactsList(), waitedUs);
         StaleVotes.report(context, justStale);
         for (int index = 0; index < batch.waiting.size(); index++) {

@@ -47,11 +47,17 @@ public final class StaleVotes {
 
     /** Each goes into the history, and one of a {@code safety} transaction calls a person too. */
     public static void report(LeaderContext context, List<StaleVote> found) {
+        report(context, found, true);
+    }
+
+    /** @param isTimed false if no running clock saw the wait */
+    public static void report(LeaderContext context, List<StaleVote> found, boolean isTimed) {
         for (StaleVote stale : found) {
             String subject = stale.hasRule() ? stale.getRule() : stale.getKey();
             String text = Protos.text(stale.getTxn())
                     + " waited for the log, and committed on a sensor's vote that was up to " + stale.getAgeMs()
-                    + " ms old; check that its action still suits the room";
+                    + " ms old" + (isTimed ? "" : " by the date, or more if that was wrong")
+                    + "; check that its action still suits the room";
             context.log().record(Fact.newBuilder().setStaleVote(stale));
             context.recordAction("", "", WORD, subject, text);
             if (stale.getUrgency() == Urgency.SAFETY) {

@@ -64,7 +64,9 @@ final class BranchEndings {
                         || branch.txn.getHome().equals(context.building()),
                 "another shard's branch that holds anything commits only once it is prepared");
         while (!branch.predecessors.isEmpty()) {
-            commit(branch.predecessors.iterator().next());
+            Branch earlier = branch.predecessors.iterator().next();
+            earlier.decidedUs = earlier.decidedUs != null ? earlier.decidedUs : branch.decidedUs;
+            commit(earlier);
         }
         chains.committed(branch);
         resolve(branch, true);

@@ -20,6 +20,7 @@ import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.CommitOrigin;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
@@ -288,6 +289,7 @@ public final class Participant {
                     committed.spread = spread;
                 }
             }
+            conclusion.getOriginsList().forEach(this::date);
             if (branch != null && named) {
                 branch.timings = conclusion.getTimingsList();
                 if (conclusion.getDecidedSteadyUs() != 0) {
@@ -299,6 +301,15 @@ public final class Participant {
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
             endings.abort(branch);
+        }
+    }
+
+    /** A date from before an outage of this shard would come out too early, since the steady clock has missed that time. */
+    private void date(CommitOrigin origin) {
+        Branch committed = branches.get(origin.getTxn());
+        Long decidedUs = peers.toOwnUs(origin.getTxn().getHome(), origin.getDecidedSteadyUs());
+        if (committed != null && decidedUs != null && context.state().outages().missedSinceUs(decidedUs) == 0) {
+            committed.decidedUs = decidedUs;
         }
     }
 

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 /** A rule on either of two probes has fired with the value 1, and rests for 40 s. */
 class AlternativeValuesTest {
@@ -78,13 +77,20 @@ class AlternativeValuesTest {
     }
 
     @Test
-    @KnownBug(name = "value-of-alternatives-fires-twice", failsWith = "the commits with alternatives")
     void aValueThatLeavesEveryAlternativeFiresAgainWhenItComesBack() {
         assertThat(leavesAndReturns("rd a/probe-1 (\"v\", ?x)").play(90).commits("follow"))
                 .hasSize(2);
         assertThat(leavesAndReturns(SWITCHED).play(90).commits("follow"))
                 .as("the commits with alternatives")
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {18, 26, 34})
+    void aNewLeaderFiresAValueThatLeftEveryAlternativeAndCameBack(int killedS) {
+        Stage stage = leavesAndReturns(SWITCHED).fault("at: " + killedS + "s, do: kill, target: leader a, for: 3s");
+
+        assertThat(stage.play(90).commits("follow")).hasSize(2);
     }
 
     private Stage leavesAndReturns(String when) {

@@ -37,7 +37,6 @@ class HeldBackRulesTest {
     }
 
     @Test
-    @KnownBug(name = "untraced-silent-miss", failsWith = "a record of the last match")
     void aLastingMatchOfASlowedRuleIsOnRecordWithinTwoMinutes(@TempDir Path folder) {
         Stage stage = new Stage(folder)
                 .actuators("a/fan")

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.site.SiteFiles;
 
@@ -89,7 +88,6 @@ class HiddenMatchesTest {
     }
 
     @Test
-    @KnownBug(name = "rooms-wrong-record", failsWith = "the room had no match that went without a commit")
     void aLateAlternativeThatOnlyProlongedAServedMatchIsNotCalledMissedAfterAnOutage() {
         Played played = room("; " + EITHER)
                 .sample(12_000, "a/y", 2, "")

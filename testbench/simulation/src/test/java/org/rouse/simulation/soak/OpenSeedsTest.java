@@ -14,7 +14,7 @@ class OpenSeedsTest {
 
     @Test
     void aMatchAfterASensorsWipeHasAnAttempt() {
-        assertAllHold(seed -> Soak.run(seed, null), 10_113_032);
+        assertAllHold(seed -> Soak.run(seed, null), 10_113_032, 5_065);
     }
 
     @Test
@@ -23,9 +23,15 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "first-join-raises-a-false-doubt", failsWith = "honest-doubt")
     void aFirstJoinRaisesNoDoubt() {
-        assertAllHold(seed -> Soak.run(seed, null), 61_400_947, 61_400_612, 10_101_802, 10_102_133);
+        assertAllHold(seed -> Soak.run(seed, null), 61_400_947, 10_101_802, 10_102_133, 10_114_277);
+    }
+
+    /** The doubt is true, but the check knows of a first join only where it can work out the rule's matches. */
+    @Test
+    @KnownBug(name = "rooms-wrong-record", failsWith = "names b1/d2 as unheard")
+    void aTrueDoubtAtAFirstJoinPassesItsCheck() {
+        assertAllHold(seed -> Soak.run(seed, null), 61_400_612);
     }
 
     @Test
@@ -34,9 +40,8 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "timed-match-around-a-pause-has-no-record", failsWith = "no attempt on record")
     void aTimedMatchAroundAPauseHasAnAttempt() {
-        assertAllHold(seed -> Soak.runRoom(seed, null), 71_000_890, 71_001_410, 71_002_787);
+        assertAllHold(seed -> Soak.runRoom(seed, null), 71_000_890, 71_001_410, 71_002_787, 70_200_362);
     }
 
     @Test

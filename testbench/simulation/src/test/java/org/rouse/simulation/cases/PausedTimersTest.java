@@ -1,0 +1,118 @@
+package org.rouse.simulation.cases;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.recovery.RecoveryOrders;
+import org.rouse.record.FaultLine;
+import org.rouse.simulation.SimulatedCampus;
+import org.rouse.site.SiteFiles;
+
+/** A {@code when for} match that a pause keeps from firing. */
+class PausedTimersTest {
+    private final Path folder;
+
+    PausedTimersTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMatchThatWasDueBeforeAnEditInAPauseIsMissedHoweverSoonItEnds(boolean failsOver) {
+        Stage stage = pausedFrom10To40("rd a/x (\"v\", > 0)", failsOver)
+                .sample(12_000, "a/x", 1, "")
+                .at(38_000, this::edit)
+                .sample(48_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("missed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "rd a/x (\"v\", > 0) | false",
+                "rd a/x (\"v\", > 0) | true",
+                "rd a/x (\"v\", ?a); rd a/y (\"v\", ?b); if ?a > ?b | false",
+                "rd a/x (\"v\", ?a); rd a/y (\"v\", ?b); if ?a > ?b | true"
+            })
+    void aMatchThatBeganWhileItsWipedSensorWaitedToJoinMayHaveBeenMissed(String when, boolean failsOver) {
+        Stage stage = pausedFrom10To40(when, failsOver)
+                .fault("at: 15s, do: wipe, target: device a/x, for: 5s")
+                .sample(25_000, "a/x", 1, "")
+                .sample(50_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("may have missed [a/x]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoShortMatchesAroundASensorsWipeAreNoSureMiss(boolean failsOver) {
+        Stage stage = pausedFrom10To40("none a/x (\"v\", 0)", failsOver)
+                .sample(8_000, "a/x", 1, "")
+                .fault("at: 11s, do: wipe, target: device a/x, for: 5s")
+                .sample(13_000, "a/x", 0, "")
+                .sample(38_000, "a/x", 2, "")
+                .sample(48_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("may have missed [a/x]");
+    }
+
+    @Test
+    void aMatchWhoseSensorDiedInThePauseSaysWhyItIsNotTried() {
+        Stage stage = pausedFrom10To40("rd a/x (\"v\", > 0); or a/y (\"v\", > 0)", false)
+                .sample(30_000, "a/y", 1, "")
+                .fault("at: 32s, do: kill, target: device a/y");
+
+        assertThat(stories(stage)).containsExactly("unreachable");
+    }
+
+    private Stage pausedFrom10To40(String when, boolean failsOver) {
+        Stage stage = new Stage(folder)
+                .device("a/x", "sensor", "0")
+                .device("a/y", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule purge; priority safety; when for 16s; " + when + "; do; put a/fan (\"v\", 80); end")
+                .at(10_000, campus -> {
+                    campus.note(FaultLine.Target.BUILDING, "a", "pause", true);
+                    CompletableFuture<?> unused = orders(campus).pause(List.of("a"), "ann", "a drill");
+                })
+                .at(40_000, PausedTimersTest::resume);
+        return failsOver ? stage.fault("at: 43s, do: kill, target: leader a, for: 5s") : stage;
+    }
+
+    private static void resume(SimulatedCampus campus) {
+        CompletableFuture<?> unused = orders(campus)
+                .compare(List.of("a"), false)
+                .thenCompose(found -> orders(campus)
+                        .resume("a", requireNonNull(found.get("a")).getPause().getEpoch(), "ann"))
+                .thenRun(() -> campus.note(FaultLine.Target.BUILDING, "a", "pause", false));
+    }
+
+    private static RecoveryOrders orders(SimulatedCampus campus) {
+        return new RecoveryOrders(campus.node("coordinator-1").orElseThrow());
+    }
+
+    private void edit(SimulatedCampus campus) {
+        Map<String, String> files =
+                new TreeMap<>(SiteFiles.read(folder.resolve("site")).files());
+        files.replaceAll((name, text) -> text.replace("safety;", "safety; deadline 5001ms;"));
+        campus.note(FaultLine.Target.RULE, "purge", "edit", true);
+        CompletableFuture<?> unused = campus.apply(SiteFiles.of(files), 1)
+                .thenRun(() -> campus.note(FaultLine.Target.RULE, "purge", "edit", false));
+    }
+
+    private static List<String> stories(Stage stage) {
+        return stage.play(120).attempts("purge").stream().map(Played::story).toList();
+    }
+}
