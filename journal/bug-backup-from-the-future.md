@@ -44,9 +44,9 @@ The keeper issues a cell's epoch above that. A shard that is paused, or whose de
 | Raise the numbers whenever a gateway is ahead | Devices that are ahead of the log are how old disks are found out, and this would hide them. |
 | Pass the gateway's word by a fixed margin | A stolen gateway could restart the leader for ever. Doubling the distance, up to ten years, bounds that at some twenty times. |
 
-If every gateway's disk is lost too, a restore is as it was before.
+If every gateway's disk is lost too, [the devices tell of their epoch](bug-later-epoch-locks-a-device-out.md). Firmware of 0.4.0 or earlier cannot, and needs a power cycle as before.
 
 **Tests.** The cases on clocks in `BackupContentsTest`, and `HighWaterTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
 `rightClocksRepeatNothingThoughTheBackupsTermsHadOutrunThem` guards the fix for right clocks, and `anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff` is case 2.
 `aSecondRestoreGoesOnOnceTheClocksHavePassedABackupsWrongDate` is the case that only the gateways mend.
-`aBackupFromBeforeTheClocksWentWrongPassesTheirEpochThoughTheGatewaysDisksAreLost` is expected to fail.
+`aBackupFromBeforeTheClocksWentWrongPassesTheirEpochThoughTheGatewaysDisksAreLost` is the one that only the devices mend.

@@ -22,7 +22,7 @@ protocol 3 gains it too. A gateway also [remembers its highest epoch](bug-backup
 Refusing to found a cluster on used credentials was passed over. A restore starts with such a founding, and a copied folder cannot know that it was used.
 Beginning a new epoch unasked would move the devices that kept their flash, which now halt the building.
 
-**Cost.** Such a cell's part numbers are longer on the air, as after a restore. A device that is ahead of its cluster's epoch is no longer brought back by a power cut, only by a wipe or a higher epoch.
+**Cost.** Such a cell's part numbers are longer on the air, as after a restore. A device that is ahead of its cluster's epoch was no longer brought back by a power cut, which was [a new bug](bug-later-epoch-locks-a-device-out.md).
 
 **Not covered.** The gateway's disk is lost too, and either the firmware is 0.4.0 or older or the clock is behind the old epoch. The second mend also leaves out a shared cell's devices in a building that does not keep the cell. Only new credentials help there, and nothing enforces them.
 

@@ -27,7 +27,7 @@ A lone voter in a cluster of over nine also heard only its partners, so it could
 **Wrong guess.** The first wait before a move read relayed heartbeats, which carry no directory version. Moves in a cluster of twelve then stuck, in 3 of 60 seeds.
 
 **What no fix can do.** A site's only coordinator starts with its line down. In one run its disk is its latest, and it must serve. In the other the disk is a copy from before its building moved to
-another site, and it must not. Disk, cluster file and messages are the same in both. A clinic has to work alone, so it serves, and its replica is dropped when the line returns. Nothing that the moved building committed is lost.
+another site, and it must not. Disk, cluster file and messages are the same in both, [unless a gateway knows of the move](bug-lone-site-trusts-an-old-disk.md). A clinic has to work alone, so it serves, and its replica is dropped when the line returns. Nothing that the moved building committed is lost.
 An old disk in place of a building's only replica likewise leaves no newer copy to find.
 
 **Cost.** All in availability, and only for groups of one voter or in the middle of a move.

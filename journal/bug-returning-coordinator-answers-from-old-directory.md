@@ -11,10 +11,9 @@ got a list or a status without the building, and nothing said so. `rouse disable
 so that the directory's many other changes refuse nobody. In doubt it denies no token or building, and a request for all buildings that began then gets 503, unless its answer names some as missing.
 A status begins again if the buildings have changed under it. A backup also needs the node's directory to be of the catalog's site.
 
-**Not covered.** A minority that is cut off together with the leaders of all the buildings that it knows gives lists and disables rules by its own directory. It cannot tell that from a catalog that is down, through which buildings must go on.
-It [denies no token or building](bug-minority-with-one-leader-denies-a-token-and-a-key.md).
+A minority that is cut off together with the leaders of all the buildings that it knows was at first left out, since it cannot tell that from a catalog that is down. But only a majority or the catalog's leader can vouch
+for the list, as for [a token](bug-minority-with-one-leader-denies-a-token-and-a-key.md), so it is in doubt too. Requests that name a building go on.
 
-**Cost.** A wrong token or building gets 503 from a node that is cut off. Beside a node of 0.2.0, any change of the directory is a moment of doubt.
+**Cost.** A wrong token or building gets 503 from a node that is cut off. So does a request for all buildings, at a node that hears neither a majority nor the catalog's leader. Beside a node of 0.2.0, any change of the directory is a moment of doubt.
 
 **Tests.** `ReturningNodeTest`, `ReadersTest.aNodeThatMayLackABuildingDisablesNoTemplateAndReadsNoHealth`.
-`ReturningNodeTest.aMinorityThatLeadsEveryBuildingThatItKnowsDoubtsItsList` is expected to fail.

@@ -49,6 +49,7 @@ class Scripted(SimpleHTTPRequestHandler):
 
     def do_POST(self):
         self.server.posts.append(json.loads(self.rfile.read(int(self.headers["content-length"]))))
+        self.server.order_keys.append(self.headers["rouse-order"])
         self.server.posts_end.wait()
         self.answer(*self.server.reply(self.server.posts[-1]))
 
@@ -80,6 +81,7 @@ class ScriptedCase(unittest.TestCase):
         server.answers = {"status": status([], [alarm(2, "bed two")]), "actions": {"actions": []}, "holds": page([HOLD]),
                           "me": OPERATOR, "sign-in": {"available": False}}
         server.charts, server.reply = self.charts, lambda body: (200, {})
+        server.order_keys = []
         server.awake.set()
         threading.Thread(target=server.serve_forever).start()
         for step in server.server_close, server.shutdown, server.awake.set, server.posts_end.set:
@@ -122,9 +124,43 @@ class ConsoleStatesTest(ScriptedCase):
         self.server.answers["status"]["buildings"][0]["shelvings"] = [shelving]
         self.show("alarms?search=six", "(?s)Shelved.*bed six")
 
+    def test_all_tries_of_a_shelving_bear_one_order_key_and_those_of_its_end_another(self):
+        self.server.posts_end.set()
+        self.server.reply = lambda body: (503, {"message": "lost"}) if len(self.server.posts) % 2 else (200, {})
+        self.show("alarms", "bed two")
+        self.browser.enter("button[aria-label^='Shelve']")
+        self.browser.await_text("dialog", "Shelve")
+        self.browser.type("dialog [name=why]", "drill\n")
+        until("the second try", lambda: len(self.server.order_keys) == 2)
+
+        shelving = {"id": "2", "kind": "raised", "subject": "nurse", "by": "ann", "until": None, "why": "drill"}
+        self.server.answers["status"]["buildings"][1] |= {"shelvings": [shelving], "alarms": [alarm(2, "bed two") | {"shelved": shelving}]}
+        self.browser.enter("button[aria-label^='Unshelve']")
+        until("the fourth try", lambda: len(self.server.order_keys) == 4)
+
+        first, _, second, _ = self.server.order_keys
+        self.assertEqual(self.server.order_keys, [first, first, second, second])
+        self.assertEqual(len({first, second} - {None}), 2)
+
+    def test_a_devices_commits_from_before_its_leader_are_listed_with_their_lines(self):
+        commit = {"txn": "b1.1.1", "key": "k", "outcome": "committed", "decided": "2027-01-05T03:00:00Z",
+                  "ops": [{"op": "put", "bag": "b1/fan", "tuple": ["speed", 80]}]}
+        self.server.answers |= {"timelines": page([]), "history": {"decisions": [commit], "before": 0}}
+        self.show("transactions?search=b1/fan", r'put b1/fan \("speed", 80\)')
+
     def test_a_role_on_part_of_a_building_is_not_told_that_there_are_no_cells(self):
         self.server.answers |= {"me": OPERATOR | {"roles": ["operator@b1/ward"]}, "cells": page([])}
         self.show("cells", "No cell is yours to see")
+
+    def test_a_role_on_part_of_a_building_is_not_told_that_nothing_has_aborted(self):
+        counts = dict.fromkeys(["devices", "joined", "cells", "cells_served", "rules", "undecided", "pending", "committed", "aborted"], 0)
+        for building in self.server.answers["status"]["buildings"]:
+            building |= counts | {"health": {"ok": 0}, "members": []}
+        self.server.answers["status"]["failures_to_spare"] = 0
+        self.server.answers |= {
+            "me": OPERATOR | {"roles": ["operator@b1/ward"]}, "cells": page([]), "timelines": page([]),
+            "waits": page([]) | {"new_leaders": [], "intervals": [], "aborted": 0, "committed": 0, "p50_ms": None, "p99_ms": None}}
+        self.show("health", r"not yours to see\s+waits and aborts")
 
     def test_on_a_phone_a_tap_does_not_acknowledge_an_alarm_that_has_just_slid_under_it(self):
         self.browser.emulate("setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)

@@ -41,6 +41,11 @@ public interface Transport {
     /** The node has said that it is busy, so for this long its silence is no reason to look for another way to it. */
     default void bePatient(String node, long forUs) {}
 
+    /** Whether messages to that node go through another, because the direct link is cut. */
+    default boolean isRelayed(String node) {
+        return false;
+    }
+
     /** Measured only between coordinators. */
     default Delays delays(String node) {
         return Delays.NONE;

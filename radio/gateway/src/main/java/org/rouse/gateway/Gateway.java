@@ -10,6 +10,7 @@ import org.rouse.gateway.cell.Cell;
 import org.rouse.gateway.scheduler.Scheduler;
 import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Directory;
+import org.rouse.gateway.shards.DirectoryMemory;
 import org.rouse.gateway.shards.HighWaterMarks;
 import org.rouse.gateway.shards.Session;
 import org.rouse.gateway.textbook.Textbook;
@@ -39,6 +40,7 @@ public final class Gateway {
     private long droppedMessages;
     private Session.Wired wired = Session.Wired.NONE;
     private HighWaterMarks marks;
+    private DirectoryMemory memory;
 
     private record Attached(Cell cell, Map<String, Session> sessions) {}
 
@@ -65,7 +67,11 @@ public final class Gateway {
         this.random = random;
         this.protocol = protocol;
         marks = HighWaterMarks.inMemory(loop);
-        this.directory = new Directory(loop, transport, random, coordinators, this::follow);
+        memory = new DirectoryMemory(loop, transport, new byte[0], unkept -> {});
+        this.directory = new Directory(loop, transport, random, coordinators, listing -> {
+            memory.note(listing);
+            follow(listing);
+        });
     }
 
     /** Gives it the radio and secret of its own cell or of one that it backs up, before or after {@link #start}. */
@@ -91,7 +97,13 @@ public final class Gateway {
         marks = new HighWaterMarks(loop, stored, disk);
     }
 
+    /** The same for its {@link DirectoryMemory}. */
+    public void keepDirectory(byte[] stored, Consumer<byte[]> disk) {
+        memory = new DirectoryMemory(loop, transport, stored, disk);
+    }
+
     public void start() {
+        memory.actOnIt();
         transport.listen(Directory.MAILBOX, loop, this::receiveDirectory);
         transport.listen(MAILBOX, loop, this::receiveFromShard);
         directory.keepAsking();

@@ -31,6 +31,7 @@ public final class DeviceLink {
     private long unprovenEpoch;
 
     private long unprovenCounter;
+    private boolean outdated;
 
     /**
      * A frame from the newest gateway heard since power came on, with the items of all its devices.
@@ -119,6 +120,7 @@ public final class DeviceLink {
 
     /** For a device that may hold a lock. {@code lowestLock} is what a {@link BareOutcome} would be for. */
     public Optional<Received> open(Frame frame, int address, BareOutcome.@Nullable Subject lowestLock) {
+        outdated = false;
         Opened opened = open(frame, address, lowestLock, Nonces.VERSION);
         if (opened == null) {
             return drops.dropped(
@@ -137,6 +139,11 @@ public final class DeviceLink {
         epoch = knownEpoch;
     }
 
+    /** This end's epoch, if the last frame bore this device's key and was dropped for an earlier one. */
+    public Optional<Uplink.Ahead> aheadOfLastFrame() {
+        return outdated ? Optional.of(new Uplink.Ahead((int) epoch)) : Optional.empty();
+    }
+
     public Drops drops() {
         return drops;
     }
@@ -146,7 +153,8 @@ public final class DeviceLink {
             epoch = frame.source();
             window = new ReplayWindow();
         }
-        if (frame.source() < epoch || !window.accept(frame.counter())) {
+        outdated = frame.source() < epoch;
+        if (outdated || !window.accept(frame.counter())) {
             return drops.dropped(Cause.REPLAYED);
         }
         // A thief's counter must not outlast the gateway's next word.

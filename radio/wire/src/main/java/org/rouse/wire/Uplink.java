@@ -135,4 +135,7 @@ public sealed interface Uplink {
 
     /** Its newest wake groups are in flash. */
     record Grouped() implements Uplink {}
+
+    /** The device drops its gateway's frames, because it has had this later epoch from a cluster that was lost. */
+    record Ahead(int epoch) implements Uplink {}
 }

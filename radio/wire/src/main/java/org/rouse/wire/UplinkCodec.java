@@ -17,6 +17,7 @@ final class UplinkCodec {
     private static final int GROUPED = 0x42;
     private static final int SPENDING = 0x43;
     private static final int MANNER = 0x44;
+    private static final int AHEAD = 0x4C;
     private static final int BEGAN = 0x48;
     private static final int MANNER_ASLEEP = 0x01;
     private static final int MANNER_UNBRIEFED = 0x02;
@@ -88,6 +89,8 @@ final class UplinkCodec {
             out.varint(pong.windowInMs()).varint(pong.attentiveMs());
         } else if (item instanceof Uplink.Grouped) {
             out.u8(GROUPED);
+        } else if (item instanceof Uplink.Ahead ahead) {
+            out.u8(AHEAD).varint(ahead.epoch());
         } else if (item instanceof Uplink.Spending spending) {
             out.u8(SPENDING).varint(spending.level()).varint(spending.percent());
         } else {
@@ -145,6 +148,9 @@ final class UplinkCodec {
         }
         if (head == GROUPED) {
             return new Uplink.Grouped();
+        }
+        if (head == AHEAD) {
+            return new Uplink.Ahead(in.natural());
         }
         if (head == SPENDING) {
             return new Uplink.Spending(in.natural(), in.natural());

@@ -32,7 +32,8 @@ final class PeerOrigins {
             routing.response().putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
             if (routing.request().method().equals(HttpMethod.OPTIONS)) {
                 routing.response()
-                        .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, rouse-by-hand")
+                        .putHeader(
+                                HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, rouse-by-hand, rouse-order")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600")
                         .setStatusCode(204)

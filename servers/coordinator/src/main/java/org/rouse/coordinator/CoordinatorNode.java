@@ -532,7 +532,7 @@ public final class CoordinatorNode implements Coordinator {
     private void ask(CatalogRequest.Builder request, CompletableFuture<?> toFail, Consumer<CatalogReply> success) {
         // Judged now, not on the loop: until then this node cannot know that the caller's token has been revoked.
         boolean starting = hostedGroups.directory().getVersion() == 0;
-        long id = orderKey.idOf(request.build());
+        long id = orderKey.idOf(request.build(), clusterVersion());
         hostedGroups.loop().execute(() -> {
             Group catalog = hostedGroups.group(Directories.CATALOG);
             if (!awaited.getAsBoolean()) {

@@ -51,15 +51,21 @@ final class DirectoryDoubts {
     }
 
     boolean mayLackBuildings() {
-        return mayHaveMissedNews() || hostedGroups.peers().knowsOfOtherBuildings(hostedGroups.directory());
+        return mayHaveMissedNews()
+                || !hearsAMajorityOr(DirectoryDoubts::isOfTheCatalog, seat -> true)
+                || hostedGroups.peers().knowsOfOtherBuildings(hostedGroups.directory());
     }
 
     /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
     boolean mayDeny() {
         return !mayHaveMissedNews()
                 && hearsAMajorityOr(
-                        lead -> lead.getGroup().equals(Directories.CATALOG),
+                        DirectoryDoubts::isOfTheCatalog,
                         seat -> !hostedGroups.peers().isFading(seat.getNode()));
+    }
+
+    private static boolean isOfTheCatalog(Lead lead) {
+        return lead.getGroup().equals(Directories.CATALOG);
     }
 
     private boolean isOutOfTouch() {

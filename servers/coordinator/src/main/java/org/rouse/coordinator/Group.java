@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.LeaderEndpoint;
@@ -62,6 +63,7 @@ final class Group {
             ReplicaNode replicas,
             NodeHeartbeats peers,
             SiteReach reach,
+            Departures departures,
             List<String> listed,
             ListedPlaces places,
             boolean listsTheFirst) {}
@@ -148,6 +150,25 @@ final class Group {
                 forcedInVersion = directoryVersion;
             }
         });
+    }
+
+    /** A gateway may be heard only after this member has begun to lead. */
+    void resignIfDeparted() {
+        loop.execute(() -> {
+            Member held = member;
+            if (held != null
+                    && held.members().size() == 1
+                    && !new GroupOutlook(this, node)
+                            .againstIgnoringAGateway(true)
+                            .isEmpty()) {
+                held.resign(held.term());
+            }
+        });
+    }
+
+    /** Only on the loop. */
+    boolean wasForced() {
+        return forcedInVersion >= 0;
     }
 
     /** Whether this node has a replica, and that knows of no leader. */

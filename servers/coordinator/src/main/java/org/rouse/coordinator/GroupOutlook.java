@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
@@ -65,13 +66,26 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
         if (isAheadElsewhere(census)) {
             return CATCHING_UP;
         }
-        if (vouchedFor) {
-            return "";
+        String departed = againstIgnoringAGateway(vouchedFor);
+        if (vouchedFor || !departed.isEmpty()) {
+            return departed;
         }
         String doubt = againstTrustingTheDirectory(census);
         return doubt.isEmpty()
                 ? againstOverlookingHolders(census, List.of(node.transport().self()))
                 : doubt;
+    }
+
+    /** A move that has only begun cannot end without the member, so it stops none whose log is known to be its latest. */
+    String againstIgnoringAGateway(boolean vouchedFor) {
+        Departures.Departure word = node.departures().of(group.name());
+        return word == null
+                        || (vouchedFor && !word.complete())
+                        || group.wasForced()
+                        || isInTouchWithTheCatalog(node.peers().census())
+                ? ""
+                : "the gateway " + word.gateway() + " knows that this building has been given to other coordinators,"
+                        + " so this disk may be old. Bring the line back. Forcing recovery may lose commits";
     }
 
     @Override

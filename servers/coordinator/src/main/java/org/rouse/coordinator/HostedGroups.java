@@ -23,6 +23,7 @@ import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.KeptSites;
 import org.rouse.coordinator.catalog.RevocationBackup;
 import org.rouse.coordinator.catalog.Tokens;
+import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.GatewayService;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
@@ -105,6 +106,12 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
         peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
         reach = new SiteReach(self(), peers, loop);
+        Departures departures = new Departures(self(), building -> {
+            Group departed = group(building);
+            if (departed != null) {
+                departed.resignIfDeparted();
+            }
+        });
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(
@@ -116,11 +123,12 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                         settings.logSizes()),
                 peers,
                 reach,
+                departures,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
-        desk = new GatewayService(loop, transport);
+        desk = new GatewayService(loop, transport, departures);
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         ShardHost shardHost = new NodeShardHost(
                 this, resources, listener, heapLimits, settings.logSizes().sharedFileBytes());

@@ -9,8 +9,12 @@ import org.rouse.shard.state.Hashes;
 record OrderKey(String key) {
     static final OrderKey NONE = new OrderKey("");
 
-    long idOf(CatalogRequest request) {
-        return idOfStep(request);
+    /** Each try draws its own secret for a token. A catalog's leader of 0.4.0 would call a repeat done, though its secret is void. */
+    long idOf(CatalogRequest request, int clusterVersion) {
+        return idOfStep(
+                request.hasCreateToken() && clusterVersion >= 5
+                        ? request.getCreateToken().toBuilder().clearHash().build()
+                        : request);
     }
 
     long idOf(ShardRequest request) {

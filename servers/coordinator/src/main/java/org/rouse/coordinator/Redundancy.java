@@ -26,6 +26,8 @@ public final class Redundancy {
     private final List<Placement> stalled = new ArrayList<>();
 
     private final List<Voters> led = new ArrayList<>();
+    private final Map<String, Heartbeat> staying = new HashMap<>();
+    private final boolean isAnyLinkCut;
     private final boolean changingLeader;
 
     /** The nodes that are up, in groups that have no more up than they need. */
@@ -46,7 +48,6 @@ public final class Redundancy {
     /** {@code heartbeats} gives null for a node that is down. */
     public Redundancy(Directory directory, Function<String, @Nullable Heartbeat> heartbeats) {
         Map<String, Lead> leads = new HashMap<>();
-        Map<String, Heartbeat> staying = new HashMap<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             Heartbeat beat = heartbeats.apply(seat.getNode());
             if (beat != null) {
@@ -72,6 +73,7 @@ public final class Redundancy {
                 led.add(voters);
             }
         }
+        isAnyLinkCut = staying.values().stream().anyMatch(beat -> beat.getRelayedCount() > 0);
         changingLeader = stalled.stream()
                         .anyMatch(group -> group.getHoldersList().stream().anyMatch(staying::containsKey))
                 || leads.values().stream().anyMatch(Lead::getCounting);
@@ -94,7 +96,9 @@ public final class Redundancy {
 
     /** Whichever nodes they hit. */
     int failuresToSpare() {
-        return stalled.isEmpty() ? led.stream().mapToInt(Voters::spare).min().orElse(0) : 0;
+        return stalled.isEmpty() && staying.keySet().stream().noneMatch(this::isTheOnlyBridge)
+                ? led.stream().mapToInt(Voters::spare).min().orElse(0)
+                : 0;
     }
 
     /** The groups that have a majority, and would have none without these nodes. */
@@ -115,6 +119,34 @@ public final class Redundancy {
     /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. It may also come back with an empty disk. */
     boolean isSafeToRestart(String node) {
         return stalled.stream().noneMatch(group -> group.getHoldersList().contains(node))
-                && led.stream().noneMatch(voters -> voters.needs(node));
+                && led.stream().noneMatch(voters -> voters.needs(node))
+                && !isTheOnlyBridge(node);
+    }
+
+    /** Whether some group would be left with no voter that reaches a majority. */
+    private boolean isTheOnlyBridge(String node) {
+        return isAnyLinkCut
+                && led.stream().anyMatch(voters -> {
+                    List<String> rest = voters.ready.stream()
+                            .filter(voter -> !voter.equals(node))
+                            .toList();
+                    return rest.stream()
+                            .noneMatch(heir -> rest.stream()
+                                            .filter(other -> canTalkWithout(node, heir, other))
+                                            .count()
+                                    >= voters.majority);
+                });
+    }
+
+    /** A message passes through at most one relay. */
+    private boolean canTalkWithout(String absent, String one, String other) {
+        return areLinked(one, other)
+                || staying.keySet().stream()
+                        .anyMatch(relay -> !relay.equals(absent) && areLinked(one, relay) && areLinked(relay, other));
+    }
+
+    private boolean areLinked(String one, String other) {
+        return !requireNonNull(staying.get(one)).getRelayedList().contains(other)
+                && !requireNonNull(staying.get(other)).getRelayedList().contains(one);
     }
 }

@@ -14,7 +14,7 @@ import org.rouse.coordinator.proto.Seat;
  * group of no site. The member takes in no other until most of the other witnesses have that news on disk, and after a start it leads
  * only on word from most witnesses. The two sets share a node other than the member, so an earlier disk always meets the news.
  *
- * <p>A site's only coordinator has no witness while its line is down. See journal/bug-old-disk-at-a-site-undoes-commits.md.
+ * <p>A site's only coordinator has just its gateways while its line is down. See journal/bug-lone-site-trusts-an-old-disk.md.
  */
 record Witnesses(Group.Node node, PeerSurvey census) {
 

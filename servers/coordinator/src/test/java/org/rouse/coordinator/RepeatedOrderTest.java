@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Iterator;
 import java.util.List;
@@ -67,6 +68,20 @@ class RepeatedOrderTest {
         site.cluster.await(anns(2).addCoordinator(TestCluster.name(4), "ann"));
 
         assertThat(site.cluster.status(1).coordinators()).hasSize(3);
+    }
+
+    @Test
+    void aRepeatedCreationOfATokenGivesNoSecondSecretAndLeavesALaterRevocationStanding() {
+        TokenGrant token = new TokenGrant("t1", List.of(ScopedRole.parse("viewer")), null, false);
+        site.cluster.await(anns(1).createToken(token, "lost secret", "ann"));
+        assertThatThrownBy(() -> site.cluster.await(anns(2).createToken(token, "second secret", "ann")))
+                .hasMessageContaining("revoke it");
+        site.cluster.await(site.cluster.node(1).revokeToken("t1", "bob"));
+        powerCut();
+
+        assertThatThrownBy(() -> site.cluster.await(anns(3).createToken(token, "third secret", "ann")))
+                .hasMessageContaining("has been revoked since");
+        assertThat(site.cluster.node(3).tokens()).noneMatch(kept -> kept.name().equals("t1"));
     }
 
     @Test

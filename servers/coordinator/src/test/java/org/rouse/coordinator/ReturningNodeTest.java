@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.site.Place;
 
@@ -65,7 +64,6 @@ class ReturningNodeTest {
     }
 
     @Test
-    @KnownBug(name = "returning-coordinator-answers-from-old-directory", failsWith = "doubts its list of buildings")
     void aMinorityThatLeadsEveryBuildingThatItKnowsDoubtsItsList() {
         TestOperator five = new TestOperator(5, 3, 6);
         String kept = five.buildingOn(4, 5);

@@ -135,6 +135,21 @@ class SiteAloneTest {
     }
 
     @Test
+    void aSignOutNamesTheSiteWhereItsSessionStillWorks() {
+        mendTheLine();
+        TokenGrant session = new TokenGrant(
+                "ann", List.of(ScopedRole.parse("operator")), Instant.parse("2100-01-01T00:00:00Z"), true);
+        cluster.await(cluster.node(1).createToken(session, "ann's secret", "ann"));
+        cluster.linesDown.add("north");
+        operator.waitS(5);
+
+        assertThatThrownBy(() ->
+                        cluster.await(cluster.node(1).actingFor("ann's secret").signOut("ann")))
+                .hasMessageContaining("everywhere but at the site north");
+        assertThat(cluster.node(7).token("ann's secret")).isEmpty();
+    }
+
+    @Test
     void aRevocationAtTheSiteOutlastsAPowerCutAndALostDiskAndThenHoldsEverywhere() {
         CoordinatorNode asBob = cluster.node(5).actingFor(BOB);
         revokeBobAtNorth();

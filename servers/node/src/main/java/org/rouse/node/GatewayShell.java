@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +116,10 @@ public final class GatewayShell {
             }
             if (settings.data() != null) {
                 Path own = Credentials.gatewayFolder(settings.data(), transport.self());
-                MarksFile marks = new MarksFile(own, marksDisk);
+                MarksFile marks = new MarksFile(own, "epochs", marksDisk);
                 gateway.keepMarks(marks.read(), marks::write);
+                MarksFile directory = new MarksFile(own, directoryFileFor(credentials), marksDisk);
+                gateway.keepDirectory(directory.read(), directory::write);
                 gateway.host(new EquipmentHost(
                         transport.self(),
                         loop,
@@ -130,6 +133,13 @@ public final class GatewayShell {
             loop.execute(gateway::start);
         }
         return shell;
+    }
+
+    /** Revocations mean nothing under another authority. */
+    private static String directoryFileFor(NodeCredentials credentials) {
+        return "directory-"
+                + Integer.toHexString(
+                        Arrays.hashCode(credentials.authority().getPublicKey().getEncoded()));
     }
 
     /** The most gateways that share a thread, while there are cores for more threads. */

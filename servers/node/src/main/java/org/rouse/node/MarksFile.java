@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The file with a gateway's {@link org.rouse.gateway.shards.HighWaterMarks}. A gateway that cannot read or write it says so, and goes on. */
+/** A file with the highest epochs, or the newest directory, that a gateway has had. A gateway that cannot read or write it says so, and goes on. */
 final class MarksFile {
     private static final Logger LOG = LoggerFactory.getLogger(MarksFile.class);
-    private static final String NAME = "epochs";
 
     private final Path folder;
+    private final String name;
     private final Executor disk;
 
     /** Only the newest waits, however slow the disk is. */
@@ -27,14 +27,15 @@ final class MarksFile {
 
     private boolean complained;
 
-    MarksFile(Path folder, Executor disk) {
+    MarksFile(Path folder, String name, Executor disk) {
+        this.name = name;
         this.folder = folder;
         this.disk = disk;
     }
 
     byte[] read() {
         try {
-            return Files.readAllBytes(folder.resolve(NAME));
+            return Files.readAllBytes(folder.resolve(name));
         } catch (NoSuchFileException first) {
             return new byte[0];
         } catch (IOException e) {
@@ -52,11 +53,11 @@ final class MarksFile {
     private void writeNewest() {
         byte[] marks = requireNonNull(unwritten.getAndSet(null));
         try {
-            Path draft = Files.write(Files.createDirectories(folder).resolve(NAME + ".new"), marks);
+            Path draft = Files.write(Files.createDirectories(folder).resolve(name + ".new"), marks);
             try (FileChannel channel = FileChannel.open(draft)) {
                 channel.force(true);
             }
-            Files.move(draft, folder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             complain(e);
         }
@@ -66,8 +67,8 @@ final class MarksFile {
         if (!complained) {
             complained = true;
             LOG.warn(
-                    "{} cannot be used ({}), so a restore can go only by its clock; give this gateway a --data folder that it may write to",
-                    folder.resolve(NAME),
+                    "{} cannot be used ({}), so a restart forgets epochs and revocations; give this gateway a --data folder that it may write to",
+                    folder.resolve(name),
                     cause.toString());
         }
     }

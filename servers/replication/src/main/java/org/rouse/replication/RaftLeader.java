@@ -204,7 +204,7 @@ final class RaftLeader {
         } else if (queuedBytes > MAX_QUEUED_BYTES) {
             resign("the group cannot keep up with what is proposed");
         } else if (givingUp && (successor == null || nowUs >= handoverEndsUs)) {
-            resign("it has met an internal error");
+            resign("its node has given up the term");
         } else {
             if (nowUs >= handoverEndsUs) {
                 successor = null;

@@ -29,6 +29,7 @@ final class GatewayMachine extends SimulatedNode {
 
     private final Set<String> deadRadios = new HashSet<>();
     private byte[] marks = {};
+    private byte[] directory = {};
 
     GatewayMachine(
             String name,
@@ -47,6 +48,7 @@ final class GatewayMachine extends SimulatedNode {
     void boot(SimulatedProcess process, Transport transport) {
         Gateway gateway = program.apply(process, transport);
         gateway.keepMarks(marks, written -> marks = written);
+        gateway.keepDirectory(directory, written -> directory = written);
         for (SimulatedCell cell : cells) {
             SimulatedCell.Port port = cell.attach();
             ports.add(port);
@@ -118,5 +120,6 @@ final class GatewayMachine extends SimulatedNode {
 
     void wipeDisk() {
         marks = new byte[0];
+        directory = new byte[0];
     }
 }

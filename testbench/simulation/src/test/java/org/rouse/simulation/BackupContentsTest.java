@@ -16,7 +16,6 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.Backups;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
@@ -24,6 +23,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
+import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 
 /** A backup holds what keeps the plant safe, and not only its bags. */
@@ -272,7 +272,6 @@ class BackupContentsTest {
     }
 
     @Test
-    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the restore")
     void aBackupFromBeforeTheClocksWentWrongPassesTheirEpochThoughTheGatewaysDisksAreLost() {
         byte[] early = shop.backUp();
         shop.stepClocks(Duration.ofDays(40));
@@ -288,6 +287,23 @@ class BackupContentsTest {
 
         assertThat(termOfACommit()).as("the term after the restore").isGreaterThan(term);
         shop.assertServes();
+    }
+
+    @Test
+    void devicesThatRestartWithALostClustersLaterEpochInFlashAreServedAgain() {
+        byte[] early = shop.backUp();
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        shop.assertServes();
+        shop.campus.wipeGatewayDisks();
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(Duration.ofDays(-40));
+        for (String device : List.of("b1/lamp", "b1/fan", "b1/door", "b2/valve")) {
+            shop.campus.fault(Target.DEVICE, device, Action.KILL, true);
+            shop.campus.fault(Target.DEVICE, device, Action.KILL, false);
+        }
+
+        assertServesAfterRestoring(early);
     }
 
     @Test

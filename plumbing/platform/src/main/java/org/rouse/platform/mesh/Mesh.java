@@ -140,6 +140,12 @@ public final class Mesh implements Transport {
     }
 
     @Override
+    public boolean isRelayed(String node) {
+        MeshRoute link = links.get(node);
+        return link != null && link.relay() != null;
+    }
+
+    @Override
     public void bePatient(String node, long forUs) {
         link(node).bePatientUntil(loop.nowUs() + forUs);
     }

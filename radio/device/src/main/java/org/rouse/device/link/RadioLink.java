@@ -36,6 +36,8 @@ import org.rouse.wire.Uplink;
 public final class RadioLink {
     static final long AFTER_CALL_US = Brief.AFTER_CALL_MS * MS;
     private static final long AFTER_FRAGMENT_US = 150 * MS;
+    /** A gateway that has been replaced falls silent sooner. */
+    private static final long TELLS_EPOCH_AFTER_US = 5_000 * MS;
 
     private final Board board;
     private final Memory memory;
@@ -57,6 +59,7 @@ public final class RadioLink {
     private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
     private @Nullable Joiner joiner;
     private int epoch;
+    private long mayTellEpochUs;
     private long newestBeforeBoot;
 
     /** Whether the battery account pays for the time until the next turn. */
@@ -128,6 +131,15 @@ public final class RadioLink {
                 ? null
                 : new BareOutcome.Subject(memory.address(), memory.incarnation(), lowest.number(), lowest.sample());
         link.open(frame, memory.address(), subject).ifPresent(this::take);
+        link.aheadOfLastFrame().ifPresent(this::tellEpoch);
+    }
+
+    /** The frame is a recording, or its cluster has forgotten this device's epoch. Only the gateway knows which. */
+    private void tellEpoch(Uplink.Ahead ahead) {
+        if (joiner == null && board.uptimeUs() >= mayTellEpochUs && energyAccount.mayAnswer()) {
+            mayTellEpochUs = board.uptimeUs() + TELLS_EPOCH_AFTER_US;
+            outbox.say(ahead, 2);
+        }
     }
 
     public void wakeCall() {
@@ -241,6 +253,7 @@ public final class RadioLink {
                 briefing.forget();
             }
             idleCalls.answered();
+            mayTellEpochUs = board.uptimeUs() + TELLS_EPOCH_AFTER_US;
         }
         for (Downlink item : frame.items()) {
             if (joiner == null && item.device() == memory.address() && item.namedNumber() > 0) {

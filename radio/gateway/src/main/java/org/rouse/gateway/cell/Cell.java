@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.shards.Session;
+import org.rouse.messages.EpochDates;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.RadioPath;
@@ -63,6 +64,9 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private record Overheard(Frame frame, int hops, long atUs) {}
 
     private final Set<String> unheard = new HashSet<>();
+    /** The devices whose word has raised the epoch. Once is enough for an honest one. */
+    private final Set<Long> believed = new HashSet<>();
+
     private String keeper = "";
     private int epoch;
     private int firstEpoch;
@@ -271,6 +275,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         peer.spoken.heard = link.versionOf(peer.hardwareId());
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
+        passItsEpoch(peer, received.items());
         if (incarnation == 0) {
             policy.heard(peer, received.items());
             peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random, joinTurns);
@@ -284,6 +289,18 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             UplinkItems.take(peer, received, nowUs);
         }
         policy.changed(peer);
+    }
+
+    private void passItsEpoch(Peer peer, List<Uplink> items) {
+        for (Uplink item : items) {
+            if (item instanceof Uplink.Ahead ahead
+                    && ahead.epoch() > highestEpoch
+                    && EpochDates.isCredible(ahead.epoch(), loop.wallUs())
+                    && peer.session != null
+                    && believed.add(peer.hardwareId())) {
+                peer.session.noteUsed(ahead.epoch());
+            }
+        }
     }
 
     /** While nobody was heard, the fault may have been the gateway's own. */

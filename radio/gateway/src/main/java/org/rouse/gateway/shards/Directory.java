@@ -83,7 +83,6 @@ public final class Directory {
             return;
         }
         current = directory;
-        transport.admitFrom(directory.getLeastGenerationsMap(), directory.getIssuedAfterSMap());
         if (directory.getCoordinatorsCount() > 0) {
             coordinators = directory.getCoordinatorsList();
         }

@@ -3,6 +3,7 @@ package org.rouse.gateway.shards;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.EpochDates;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
@@ -329,6 +330,12 @@ public final class Session {
             unknownId = id;
             reopen();
         }
+    }
+
+    /** A lost cluster has used this epoch, and so the terms that follow from it. Each heartbeat tells the shard. */
+    public void noteUsed(int epoch) {
+        marks.raise(cell.name(), building, epoch, epoch / EpochDates.SECONDS_A_TERM, 0);
+        wake();
     }
 
     private void noteFloor(ShardItem item) {

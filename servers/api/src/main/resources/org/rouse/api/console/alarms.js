@@ -87,10 +87,11 @@ const shelve = ({building, id, subject}) => ask({
   fields: [{name: 'hours', label: 'For', options: SHELF_HOURS, value: '8'}, REASON],
   verb: 'Shelve',
   submit: ({hours, why}, reopen) => order({title: `Shelve ${subject} for ${hours} h`, reopen},
-    () => post('alarms/shelve', {building, id, for_ms: hours * HOUR_MS, why})),
+    (isWanted, orderKey) => post('alarms/shelve', {building, id, for_ms: hours * HOUR_MS, why}, orderKey)),
 });
 
-const unshelve = ({building, id, subject}) => order({title: `Unshelve ${subject}`}, () => post('alarms/unshelve', {building, id}));
+const unshelve = ({building, id, subject}) => order({title: `Unshelve ${subject}`},
+  (isWanted, orderKey) => post('alarms/unshelve', {building, id}, orderKey));
 
 const alarmButton = (label, alarm, press) => alarm.id && mayOperate(placeOf(alarm))
   && button(label, alarm.subject, () => press(alarm), {'data-building': alarm.building, 'data-id': alarm.id});

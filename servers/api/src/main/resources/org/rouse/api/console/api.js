@@ -38,8 +38,9 @@ export function get(path, query = {}, server = inUse) {
   return send(`${server}/v1/${path}?${new URLSearchParams(given)}`, {}, {});
 }
 
-export const post = (path, body) =>
-  send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)}, {'rouse-by-hand': 'true'});
+/** Tries that bear one `orderKey` are obeyed once. */
+export const post = (path, body, orderKey) => send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)},
+  {'rouse-by-hand': 'true', ...orderKey && {'rouse-order': orderKey}});
 
 async function send(url, options, headers) {
   const token = isSignedIn() && {authorization: `Bearer ${sessionStorage.getItem(KEY)}`};

@@ -133,11 +133,12 @@ async function follow(entry, first) {
   }
 }
 
-/** Carries out an order that has no key. `attempt` may run again, and is given a test of whether the person still waits for it. */
+/** Carries out an order. `attempt` may run again. It is given a test of whether the person still waits, and one key for all its tries. */
 export function order({title, done = 'done', onlyReads = false, reopen}, attempt) {
   const entry = Object.assign(begin(title), {onlyReads});
+  const key = newKey();
   const again = async () => {
-    const answer = await insist(entry, () => attempt(() => entries.includes(entry)), {again, edit: editing(entry, reopen)});
+    const answer = await insist(entry, () => attempt(() => entries.includes(entry), key), {again, edit: editing(entry, reopen)});
     if (answer) {
       show(entry, [done], '', {isFine: true});
     }

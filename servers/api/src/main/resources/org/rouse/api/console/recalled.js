@@ -2,7 +2,7 @@
 
 import {get} from './api.js';
 import {badge, card, link, note} from './dom.js';
-import {ago, dateAndTime} from './format.js';
+import {ago, dateAndTime, opText} from './format.js';
 import {nothingListed} from './list.js';
 import {table} from './table.js';
 
@@ -73,6 +73,7 @@ export function pastDecisions(memory, search, status) {
     ['Rule or key', one => one.rule ? link('why', one.rule) : one.key ?? `a later stage of ${one.follows}`],
     ['Token', one => one.by ?? ''],
     ['Outcome', one => [badge(one.outcome), ' ', one.may_be_repeat || one.may_have_missed ? one.detail : one.reason]],
+    ['Lines', one => (one.ops ?? []).map(opText).join('; '), 'code'],
   ], answer?.decisions ?? [], answer ? nothingListed(answer, 'Nothing has been decided on it lately.') : LOOKING, 'history'),
   answer?.missing.length > 0 && note(`The history of ${answer.missing.join(', ')} could not be read, so this leaves it out.`),
   answer && note(`The latest that had been decided ${ago(askedMs * 1000, performance.now() * 1000)}. `

@@ -26,6 +26,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
@@ -137,13 +138,8 @@ final class CatalogLeader {
             case SOURCE -> source(request.getSource(), request.getWithPlans(), result);
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
-            case CREATE_TOKEN ->
-                change(request, d -> TokenChanges.with(d, request.getCreateToken(), loop.wallUs()), result);
-            case SIGN_OUT ->
-                change(
-                        request,
-                        d -> RollCall.withRevocation(TokenChanges.withoutSession(d, request.getWarrant())),
-                        result);
+            case CREATE_TOKEN -> createToken(request, result);
+            case SIGN_OUT -> revoke(request, d -> TokenChanges.withoutSession(d, request.getWarrant()), result);
             case REVOKE_TOKEN -> revokeToken(request, result);
             case REVOKE_CERTIFICATE -> revokeCertificate(request, result);
             case RESTORE_REVOCATIONS ->
@@ -257,6 +253,19 @@ final class CatalogLeader {
                 answer.accept(result);
             }
         }));
+    }
+
+    /** Each try of an order draws its own secret, and only the first try's is on record. */
+    private void createToken(CatalogRequest request, Consumer<Result> answer) {
+        StoredToken token = request.getCreateToken();
+        change(request, d -> TokenChanges.with(d, token, loop.wallUs()), result -> {
+            boolean works = state.directory().getTokensList().stream()
+                    .anyMatch(kept -> kept.getHash().equals(token.getHash()));
+            answer.accept(
+                    works || !isSuccess(result)
+                            ? result
+                            : mistakes(List.of(TokenChanges.whyNoSecret(state.directory(), token.getName()))));
+        });
     }
 
     /** One that has been revoked already is only taken to the shards, so that asking again is safe. */

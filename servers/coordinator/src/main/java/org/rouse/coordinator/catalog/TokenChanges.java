@@ -61,6 +61,14 @@ final class TokenChanges {
         return People.with(withOnly(directory, tokens), token);
     }
 
+    static String whyNoSecret(Directory directory, String name) {
+        return directory.getTokensList().stream()
+                        .anyMatch(kept -> kept.getName().equals(name))
+                ? "an earlier try made the token " + name
+                        + ", but the answer with its secret was lost; revoke it, and create it again"
+                : "the token " + name + " was made, and has been revoked since";
+    }
+
     static Directory without(Directory directory, String name) {
         List<StoredToken> rest = directory.getTokensList().stream()
                 .filter(token -> !token.getName().equals(name))

@@ -10,6 +10,7 @@ import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.ShardMembers;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 
@@ -18,15 +19,18 @@ public final class GatewayService {
     private final GuardedTransport transport;
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
+    private final Departures departures;
     private Directory directory = Directory.getDefaultInstance();
 
-    public GatewayService(Loop loop, GuardedTransport transport) {
+    public GatewayService(Loop loop, GuardedTransport transport, Departures departures) {
+        this.departures = departures;
         this.transport = transport;
         transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
     }
 
     public void update(Directory newer) {
         directory = newer;
+        departures.forget();
         cellsByGateway.clear();
         for (GatewayDirectory.Cell cell : newer.getCellsList()) {
             for (String gateway :
@@ -40,6 +44,7 @@ public final class GatewayService {
     private void asked(String gateway, byte[] message) {
         try {
             AskDirectory ask = AskDirectory.parseFrom(message);
+            hear(gateway, ask.getNewest());
             if (directory.getSiteVersion() > 0 && directory.getVersion() > ask.getVersion()) {
                 transport.send(
                         gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
@@ -51,17 +56,39 @@ public final class GatewayService {
         }
     }
 
+    /** A gateway is believed about its own buildings only. */
+    private void hear(String gateway, GatewayDirectory newest) {
+        if (newest.getCluster() != directory.getCluster() || newest.getVersion() <= directory.getVersion()) {
+            return;
+        }
+        List<GatewayDirectory.Cell> cells = cellsByGateway.getOrDefault(gateway, List.of());
+        for (ShardMembers shard : newest.getShardsList()) {
+            if (cells.stream().anyMatch(cell -> cell.getBuildingsList().contains(shard.getBuilding()))) {
+                departures.note(gateway, shard);
+            }
+        }
+    }
+
+    private ShardMembers membersOf(String building) {
+        Placement placement = shards.getOrDefault(building, Placement.getDefaultInstance());
+        return ShardMembers.newBuilder()
+                .setBuilding(building)
+                .addAllMembers(placement.getHoldersList())
+                .setAloneAtASite(
+                        placement.getHoldersCount() == 1 && !placement.getSite().isEmpty())
+                .build();
+    }
+
     private GatewayDirectory answer(String gateway) {
         List<GatewayDirectory.Cell> cells = cellsByGateway.getOrDefault(gateway, List.of());
-        GatewayDirectory.Builder answer =
-                GatewayDirectory.newBuilder().setVersion(directory.getVersion()).addAllCells(cells);
+        GatewayDirectory.Builder answer = GatewayDirectory.newBuilder()
+                .setCluster(directory.getCluster())
+                .setVersion(directory.getVersion())
+                .addAllCells(cells);
         cells.stream()
                 .flatMap(cell -> cell.getBuildingsList().stream())
                 .distinct()
-                .forEach(building -> answer.addShardsBuilder()
-                        .setBuilding(building)
-                        .addAllMembers(shards.getOrDefault(building, Placement.getDefaultInstance())
-                                .getHoldersList()));
+                .forEach(building -> answer.addShards(membersOf(building)));
         directory.getCoordinatorsList().forEach(seat -> answer.addCoordinators(seat.getNode()));
         Certificates.leastGenerations(directory).forEach((node, least) -> {
             if (Transport.isCoordinator(node)) {

@@ -170,6 +170,11 @@ public final class GuardedTransport implements Transport {
     }
 
     @Override
+    public boolean isRelayed(String node) {
+        return transport.isRelayed(node);
+    }
+
+    @Override
     public Delays delays(String node) {
         return allStarved ? transport.delays(node).or(STARVED) : transport.delays(node);
     }

@@ -333,6 +333,7 @@ public final class NodeHeartbeats {
         Heartbeat.Builder own = Heartbeat.newBuilder().addAllLeads(node.leads());
         fitness.describe(own, others, loop.nowUs());
         describeDisk(own);
+        partners.stream().filter(transport::isRelayed).forEach(own::addRelayed);
         own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()

@@ -1,9 +1,13 @@
 package org.rouse.shard.state;
 
 import static java.util.Objects.requireNonNull;
+import static org.rouse.messages.EpochDates.LATEST;
+import static org.rouse.messages.EpochDates.MOST_AHEAD_S;
+import static org.rouse.messages.EpochDates.SECONDS_A_TERM;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.EpochDates;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Pause;
 
@@ -21,22 +25,14 @@ import org.rouse.messages.proto.Pause;
 public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     static final Epoch FIRST = new Epoch(0, 0, null);
 
-    private static final long SECONDS_A_TERM = 4;
     private static final long PARTS_A_SECOND = 64;
-
-    private static final long ORIGIN_WALL_S = 1_577_836_800;
-    /** Leaves room for a cell's epochs to go on growing. */
-    private static final long LATEST = Integer.MAX_VALUE - (1 << 26);
-
-    private static final long MOST_AHEAD_S = 10 * 366 * 86_400L;
 
     /** A gateway writes part numbers down once a minute. */
     private static final long LEAST_MARGIN_S = 120;
 
     /** The epoch of this time, or zero if a clock that shows it must be wrong. */
     public static int at(long wallUs) {
-        long seconds = wallUs / 1_000_000 - ORIGIN_WALL_S;
-        return seconds > 0 && seconds < LATEST ? (int) seconds : 0;
+        return EpochDates.at(wallUs);
     }
 
     /** An epoch whose floors are above this term and this part number. */
@@ -46,7 +42,7 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
 
     /** Whether a gateway's word that this epoch has been used is believed. A stolen one must not use them all up. */
     public static boolean isCredible(int epoch, long wallUs) {
-        return epoch >= 0 && epoch < Math.min(LATEST, at(wallUs) + MOST_AHEAD_S);
+        return EpochDates.isCredible(epoch, wallUs);
     }
 
     /**

@@ -1,0 +1,90 @@
+package org.rouse.gateway.shards;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.rouse.messages.proto.AskDirectory;
+import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.KeptDirectory;
+import org.rouse.messages.proto.ShardMembers;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest directory that this gateway has had in any boot. By it the gateway shuns revoked coordinators from its start, and tells a
+ * site's only coordinator that a building has left it. That one may start on an earlier disk with its line down, and hear nobody else.
+ */
+public final class DirectoryMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryMemory.class);
+    /** A site's only coordinator listens for three seconds before it leads. */
+    private static final long REMIND_EVERY_US = 500_000;
+
+    private static final int MOST_LONE_HOSTS = 8;
+
+    private final Loop loop;
+    private final Transport transport;
+    private final Consumer<byte[]> disk;
+    private KeptDirectory kept = KeptDirectory.getDefaultInstance();
+    private Loop.Timer reminder = () -> {};
+
+    /** @param stored what {@code disk} was last given, or no bytes */
+    public DirectoryMemory(Loop loop, Transport transport, byte[] stored, Consumer<byte[]> disk) {
+        this.loop = loop;
+        this.transport = transport;
+        this.disk = disk;
+        try {
+            kept = KeptDirectory.parseFrom(stored);
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("The file with this gateway's last directory is damaged, and is begun afresh");
+        }
+    }
+
+    /** Before the gateway sends anything. */
+    public void actOnIt() {
+        GatewayDirectory newest = kept.getNewest();
+        transport.admitFrom(newest.getLeastGenerationsMap(), newest.getIssuedAfterSMap());
+        remind();
+    }
+
+    public void note(GatewayDirectory directory) {
+        GatewayDirectory newest = kept.getNewest();
+        boolean isOfAnotherCluster = directory.getCluster() != newest.getCluster() || directory.getCluster() == 0;
+        if (!isOfAnotherCluster && directory.getVersion() <= newest.getVersion()) {
+            return;
+        }
+        List<String> hosts = new ArrayList<>(isOfAnotherCluster ? List.of() : kept.getLoneHostsList());
+        for (ShardMembers shard : directory.getShardsList()) {
+            if (shard.getAloneAtASite()) {
+                hosts.removeAll(shard.getMembersList());
+                hosts.addAll(shard.getMembersList());
+            }
+        }
+        kept = KeptDirectory.newBuilder()
+                .setNewest(directory.toBuilder().clearCells().clearCoordinators())
+                .addAllLoneHosts(hosts.subList(Math.max(0, hosts.size() - MOST_LONE_HOSTS), hosts.size()))
+                .build();
+        disk.accept(kept.toByteArray());
+        actOnIt();
+    }
+
+    private void remind() {
+        reminder.cancel();
+        GatewayDirectory newest = kept.getNewest();
+        List<String> formerHosts = kept.getLoneHostsList().stream()
+                .filter(host -> newest.getShardsList().stream()
+                        .anyMatch(shard -> !shard.getMembersList().equals(List.of(host))))
+                .toList();
+        if (!formerHosts.isEmpty()) {
+            byte[] word = AskDirectory.newBuilder()
+                    .setVersion(newest.getVersion())
+                    .setNewest(newest.toBuilder().clearLeastGenerations().clearIssuedAfterS())
+                    .build()
+                    .toByteArray();
+            formerHosts.forEach(host -> transport.send(host, Directory.MAILBOX, word));
+            reminder = loop.after(REMIND_EVERY_US, this::remind);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.rouse.gateway.shards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.rouse.gateway.Gateway;
+import org.rouse.gateway.Protocol;
+import org.rouse.messages.proto.AskDirectory;
+import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.ShardMembers;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+import org.rouse.platform.VirtualClock;
+
+class DirectoryMemoryTest implements Transport {
+    private static final String CENTRE = "coordinator-1";
+    private static final String CLINIC = "coordinator-2";
+
+    private final Set<String> addressed = new HashSet<>();
+    private VirtualClock clock = new VirtualClock(0);
+    private Map<String, Integer> shunned = Map.of();
+    private Receiver directories = (from, bytes) -> {};
+    private byte[] disk = {};
+
+    @Test
+    void aGatewayThatStartsAgainShunsARevokedCoordinatorThoughAnOlderDirectoryDoesNot() {
+        start();
+        hear(directory(7, 5, CENTRE).putLeastGenerations(CLINIC, 1));
+
+        start();
+        assertThat(shunned).containsEntry(CLINIC, 1);
+        hear(directory(7, 4, CENTRE));
+        assertThat(shunned).containsEntry(CLINIC, 1);
+    }
+
+    @Test
+    void aLoneHostIsToldOnlyOnceItsBuildingHasLeftAndUntilAnotherClusterTakesOver() {
+        start();
+        hear(directory(7, 4, CLINIC));
+        assertThat(addressedLately()).doesNotContain(CLINIC);
+
+        hear(directory(7, 5, CENTRE));
+        start();
+        hear(directory(7, 4, CLINIC));
+        assertThat(addressedLately()).contains(CLINIC);
+
+        start();
+        hear(directory(9, 2, CLINIC));
+        assertThat(addressedLately()).doesNotContain(CLINIC);
+    }
+
+    private void start() {
+        clock = new VirtualClock(0);
+        shunned = Map.of();
+        Gateway gateway = new Gateway(clock, this, new SplittableRandom(1), List.of(CENTRE), Protocol.WAKE_AWARE);
+        gateway.keepDirectory(disk, written -> disk = written);
+        gateway.start();
+    }
+
+    private void hear(GatewayDirectory.Builder directory) {
+        directories.receive(CENTRE, directory.build().toByteArray());
+    }
+
+    private Set<String> addressedLately() {
+        addressed.clear();
+        clock.advance(1_000_000);
+        return addressed;
+    }
+
+    private static GatewayDirectory.Builder directory(long cluster, long version, String member) {
+        return GatewayDirectory.newBuilder()
+                .setCluster(cluster)
+                .setVersion(version)
+                .addShards(ShardMembers.newBuilder()
+                        .setBuilding("b1")
+                        .addMembers(member)
+                        .setAloneAtASite(member.equals(CLINIC)));
+    }
+
+    @Override
+    public String self() {
+        return "b1/gw";
+    }
+
+    @Override
+    public void send(String node, String mailbox, byte[] message) {
+        try {
+            if (AskDirectory.parseFrom(message).hasNewest()) {
+                addressed.add(node);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Override
+    public void listen(String mailbox, Loop loop, Receiver receiver) {
+        if (mailbox.equals(Directory.MAILBOX)) {
+            directories = receiver;
+        }
+    }
+
+    @Override
+    public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
+        shunned = leastGenerations;
+    }
+}
