@@ -37,13 +37,13 @@ import org.bouncycastle.util.IPAddress;
 record Authority(PrivateKey key, X509Certificate certificate) {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(30 * 365);
-    private static final Duration NODE_LIFE = Duration.ofDays(10 * 365);
+    static final Duration NODE_LIFE = Duration.ofDays(10 * 365);
 
     /** A gateway may boot with its clock at 1970, and must still be able to connect. */
     private static final Instant VALID_FROM = Instant.EPOCH;
 
     /** A serial number has so many random bits, and above them how often its node's certificate had been renewed. */
-    private static final int RANDOM_SERIAL_BITS = 128;
+    static final int RANDOM_SERIAL_BITS = 128;
 
     static int generation(X509Certificate certificate) {
         return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();

@@ -135,6 +135,10 @@ public final class Credentials {
     }
 
     /** The token in a client's folder. */
+    public static boolean hasToken(Path clientFolder) {
+        return Files.exists(clientFolder.resolve(TOKEN));
+    }
+
     public static String readToken(Path clientFolder) throws IOException {
         return SecretFiles.read(clientFolder.resolve(TOKEN));
     }

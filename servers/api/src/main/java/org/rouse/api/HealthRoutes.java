@@ -9,8 +9,11 @@ import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.network.EndedCertificates;
+import org.rouse.network.Identity;
 
 /** How the cluster is, for people, load balancers and Prometheus. */
 final class HealthRoutes {
@@ -29,8 +32,23 @@ final class HealthRoutes {
         this.metrics = metrics;
     }
 
+    /** A client asks here whether another coordinator may be given its token. */
     void live(Call call) {
-        call.reply(200, json -> json.writeStringField("health", "live"));
+        List<Revocations.Certificate> changed = coordinator.revocations().getCertificatesList().stream()
+                .filter(node -> Identity.isCoordinator(node.getNode()))
+                .toList();
+        call.reply(200, json -> {
+            json.writeStringField("health", "live");
+            if (!changed.isEmpty()) {
+                JsonWriter.objects(json, "ended_certificates", changed, node -> {
+                    EndedCertificates ended = EndedCertificates.before(
+                            node.getGeneration() + (node.getRevoked() ? 1 : 0), node.getIssuedAfterS());
+                    json.writeStringField("node", node.getNode());
+                    json.writeStringField("least_serial", ended.leastSerial().toString(16));
+                    json.writeNumberField("lasting_until_s", ended.lastingUntilS());
+                });
+            }
+        });
     }
 
     /** One building without a leader must not take every node out of a load balancer. */

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.messages.proto.Shelving;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.rules.Names;
 import org.rouse.rules.Severity;
@@ -32,6 +33,8 @@ import org.rouse.rules.TreeScope;
 final class ScopeFilter {
     private static final String MASK = "(out of scope)";
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{Nd}\\p{Cf}_.:/-]++");
+    private static final Pattern VALUE =
+            Pattern.compile("\"[^\"]*+\"|\\B'[^']*+'|-?\\b\\d++(?:\\.\\d++)?|\\b(?:true|false)\\b");
     private static final Pattern STOPS = Pattern.compile("(?<![.:/])[.:/]++$");
 
     private final TreeScope scope;
@@ -54,6 +57,41 @@ final class ScopeFilter {
                 .replaceAll(word -> Matcher.quoteReplacement(namesOutside(word.group()) ? MASK : word.group()));
     }
 
+    /** The tuples of the scope's own bags stay as they are, since they are its data. */
+    private Op masked(Op op) {
+        Op.Builder shown = op.toBuilder().setOwner(scope.shown(op.getOwner()));
+        if (op.hasHeldBy()) {
+            shown.getHeldByBuilder().setOwner(scope.shown(op.getHeldBy().getOwner()));
+        }
+        if (op.getBag().equals(Names.ALARMS) && op.hasEntry()) {
+            shown.getEntryBuilder().getTupleBuilder().getFieldsBuilderList().stream()
+                    .filter(field -> namesOutside(field.getText()))
+                    .forEach(field -> field.setText(maskedWithValues(field.getText())));
+        }
+        return shown.build();
+    }
+
+    /** The values that follow a name are taken to be its own, up to the next name. */
+    private String maskedWithValues(String text) {
+        StringBuilder shown = new StringBuilder();
+        Matcher word = WORD.matcher(text);
+        int from = 0;
+        boolean outside = false;
+        while (word.find()) {
+            if (paths(word.group()).findAny().isPresent()) {
+                shown.append(withoutValuesIf(outside, text.substring(from, word.start())));
+                outside = namesOutside(word.group());
+                shown.append(outside ? MASK : word.group());
+                from = word.end();
+            }
+        }
+        return shown.append(withoutValuesIf(outside, text.substring(from))).toString();
+    }
+
+    private static String withoutValuesIf(boolean hides, String text) {
+        return hides ? VALUE.matcher(text).replaceAll("…") : text;
+    }
+
     boolean shows(String building, Decision decision) {
         return scope.covers(building)
                 || decision.getBy().equals(holder)
@@ -65,12 +103,19 @@ final class ScopeFilter {
     Decision trimmed(Decision decision) {
         List<Op> ops = decision.getOpsList().stream()
                 .filter(op -> Names.belongsToNoBuilding(op.getBag()) || scope.covers(subject(op)))
+                .map(this::masked)
                 .toList();
         Decision.Builder shown = decision.toBuilder()
                 .clearOps()
                 .addAllOps(ops)
                 .clearUnheard()
-                .addAllUnheard(covered(decision.getUnheardList()));
+                .addAllUnheard(covered(decision.getUnheardList()))
+                .setWhy(masked(decision.getWhy()));
+        if (decision.hasRule()) {
+            shown.setRule(scope.shown(decision.getRule()));
+        } else if (decision.hasKey() && !decision.getBy().equals(holder)) {
+            shown.setKey(masked(decision.getKey()));
+        }
         if (!decision.getBag().isEmpty() && !isReadable(decision.getBag())) {
             shown.clearBag().setDetail("the cause is out of scope");
         } else if (namesOutside(decision.getDetail())) {
@@ -129,8 +174,7 @@ final class ScopeFilter {
                 .filter(shelving -> isAbout(scope, building, shelving.getSubject(), "")
                         || shown.getAlarmsList().stream()
                                 .anyMatch(alarm -> alarm.getShelved().getId().equals(shelving.getId())))
-                .forEach(
-                        shelving -> shown.addShelvings(shelving.toBuilder().setSubject(masked(shelving.getSubject()))));
+                .forEach(shelving -> shown.addShelvings(shelving(shelving)));
         status.getGatewayReleasesMap().keySet().stream()
                 .filter(this::namesOutside)
                 .forEach(shown::removeGatewayReleases);
@@ -141,7 +185,8 @@ final class ScopeFilter {
         return isAbout(scope, building, action.getSubject(), action.getDetail())
                 ? Optional.of(action.toBuilder()
                         .setSubject(masked(action.getSubject()))
-                        .setDetail(masked(action.getDetail()))
+                        .setDetail(maskedWithValues(action.getDetail()))
+                        .setWhy(masked(action.getWhy()))
                         .build())
                 : Optional.empty();
     }
@@ -175,14 +220,14 @@ final class ScopeFilter {
         Predicate<Explanation.Item> isShown = item -> item.getBag().isEmpty() || isReadable(item.getBag());
         Explanation.Builder shown = Explanation.newBuilder().setKind(explanation.getKind());
         if (items.stream().allMatch(isShown)) {
-            shown.addAllItems(items);
+            items.forEach(item -> shown.addItems(item(item)));
             explanation.getFactsList().stream()
                     .filter(fact -> !namesOutside(fact))
                     .forEach(shown::addFacts);
         } else {
             items.stream()
                     .filter(isShown)
-                    .forEach(item -> shown.addItems(item.toBuilder().clearVerdict()));
+                    .forEach(item -> shown.addItems(item(item).clearVerdict()));
         }
         return Optional.of(
                 shown.build().equals(explanation)
@@ -231,12 +276,26 @@ final class ScopeFilter {
         }
         Alarm.Builder shown = alarm.toBuilder()
                 .setSubject(masked(alarm.getSubject()))
-                .setText(masked(alarm.getText()))
-                .setLatestText(masked(alarm.getLatestText()));
+                .setText(maskedWithValues(alarm.getText()))
+                .setLatestText(maskedWithValues(alarm.getLatestText()));
         if (alarm.hasShelved()) {
-            shown.getShelvedBuilder().setSubject(shown.getSubject());
+            shown.setShelved(shelving(alarm.getShelved()).setSubject(shown.getSubject()));
         }
         return Optional.of(shown.build());
+    }
+
+    private Shelving.Builder shelving(Shelving shelving) {
+        Shelving.Builder shown =
+                shelving.toBuilder().setSubject(masked(shelving.getSubject())).setWhy(masked(shelving.getWhy()));
+        return shelving.hasDetail() ? shown.setDetail(maskedWithValues(shelving.getDetail())) : shown;
+    }
+
+    private Explanation.Item.Builder item(Explanation.Item item) {
+        return item.toBuilder()
+                .setLine(masked(item.getLine()))
+                .setChangedBy(masked(item.getChangedBy()))
+                .clearHolds()
+                .addAllHolds(item.getHoldsList().stream().map(this::masked).toList());
     }
 
     private boolean isReadable(String bag) {

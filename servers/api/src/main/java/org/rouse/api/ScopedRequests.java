@@ -42,6 +42,7 @@ final class ScopedRequests {
     private final TreeScope readable;
     private final TreeScope writable;
     private final ScopeFilter filter;
+    private final RowNames names;
 
     ScopedRequests(Coordinator cluster, TokenGrant token, Call call) {
         this.cluster = cluster;
@@ -50,6 +51,7 @@ final class ScopedRequests {
         readable = token.scope(TokenGrant.Role.VIEWER);
         writable = token.scope(TokenGrant.Role.OPERATOR);
         filter = new ScopeFilter(token, cluster);
+        names = new RowNames(readable, filter);
     }
 
     /** Throws a {@link Rejection}, and sends nothing, unless the scope allows the request. */
@@ -100,7 +102,7 @@ final class ScopedRequests {
                 yield request;
             }
             case INSPECT -> {
-                if (!readable.covers(building)) {
+                if (!readable.isEverywhere()) {
                     request.getInspectBuilder().addAllScope(readable.zones());
                 }
                 yield searching(request.getInspect().getUnder(), request);
@@ -151,7 +153,7 @@ final class ScopedRequests {
             case CONTENTS ->
                 isPartOfHealth(request.getRead().getBag())
                         ? health(request.getRead(), reply.getContents().getBags(0))
-                        : reply;
+                        : reply.setContents(names.shown(reply.getContents()));
             case STATUS -> reply.setStatus(filter.status(building, reply.getStatus()));
             case DECISIONS -> {
                 Decisions.Builder shown = reply.getDecisions().toBuilder().clearDecisions();
@@ -200,11 +202,13 @@ final class ScopedRequests {
         Inspection none = Inspection.newBuilder().setNowUs(found.getNowUs()).build();
         return switch (view) {
             // The leader has applied the scope to these, so that pages are full and totals right.
-            case DEVICES, RULES, SETTINGS, HOLDS, LOCKS, BATTERIES, TIMELINES, ZONES, POINTS, LINKS -> found;
+            case DEVICES, RULES, SETTINGS, HOLDS, LOCKS, BATTERIES, TIMELINES, ZONES, POINTS, LINKS ->
+                names.shown(found);
             case TIMELINE ->
                 found.toBuilder()
                         .clearTimelines()
-                        .addAllTimelines(each(found.getTimelinesList(), row -> filter.timeline(building, row)))
+                        .addAllTimelines(each(found.getTimelinesList(), row -> filter.timeline(building, row)
+                                .map(names::shown)))
                         .build();
             case CELLS, WAITS, METRICS -> readable.covers(building) ? found : none;
             case DISABLED, PROGRESS, UNRECOGNIZED -> none;
@@ -260,7 +264,8 @@ final class ScopedRequests {
     }
 
     private ShardRequest.Builder searching(String name, ShardRequest.Builder request) {
-        require(!filter.namesOutside(name), "see", name);
+        // Records have no aliases, and finding none would pass for an answer.
+        require(!filter.namesOutside(name) && (request.hasExplain() || !TreeScope.isAlias(name)), "see", name);
         return request;
     }
 

@@ -60,6 +60,7 @@ final class FakeCoordinator implements Coordinator {
     volatile List<String> outOfReach = List.of();
     volatile List<String> formerBuildings = List.of();
     volatile BooleanSupplier awaited = () -> true;
+    volatile Revocations revocations = Revocations.getDefaultInstance();
     volatile boolean cutOff;
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
@@ -308,7 +309,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public Revocations revocations() {
-        return Revocations.getDefaultInstance();
+        return revocations;
     }
 
     @Override

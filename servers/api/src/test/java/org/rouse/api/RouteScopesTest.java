@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
@@ -111,7 +110,6 @@ class RouteScopesTest extends ApiFixture {
     }
 
     @Test
-    @KnownBug(name = "scope-leaks-text", failsWith = "b1/secret-ward")
     void anOutcomeNamesNoZoneOutsideItsReadersScope() {
         TokenGrant reader = new TokenGrant("nurse", List.of(ScopedRole.parse("viewer@b1/ward")), null, false);
         Decision.Builder firing = Decision.newBuilder().setRule("smoke:b1/secret-ward");

@@ -96,6 +96,32 @@ class AnswersOnABadDayTest {
     }
 
     @Test
+    void aSettingWithNoAnswerGivesTheKeyWithWhichToAskAgain() {
+        reply(503, "{\"error\": \"unavailable\", \"message\": \"the leader changed\"}");
+        reply(200, "{\"outcome\": \"committed\", \"txn\": \"b1.1.1\", \"building\": \"b1\"}");
+
+        String said =
+                rouse("set", "b1/cooling", "21", "--why=w", "--patience=0").err();
+        assertThat(said).contains("--key ");
+        String key = said.substring(said.indexOf("--key ") + 6).strip();
+
+        assertThat(rouse("set", "b1/cooling", "21", "--why=w", "--key", key).code())
+                .isZero();
+        assertThat(bodies).hasSize(2).allMatch(body -> body.contains(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWatchOfSomeOutcomesFailsJustIfItHasMissedAny(boolean misses) {
+        reply(
+                200,
+                (misses ? "event: missed\ndata: {\"building\": \"b1\", \"missed\": 3}\n\n" : "")
+                        + "event: outcome\ndata: {\"outcome\": \"committed\", \"key\": \"k\", \"building\": \"b1\"}\nid: b1:9\n\n");
+
+        assertThat(rouse("watch", "b1", "--count=1").code()).isEqualTo(misses ? 1 : 0);
+    }
+
+    @Test
     void aBuildingWithoutALeaderIsAFailureAndNoBadInput() {
         reply(200, """
                 {"total": 0, "more": false, "missing": ["b1"], "rows": []}""");

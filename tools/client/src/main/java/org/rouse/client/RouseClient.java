@@ -58,7 +58,7 @@ public final class RouseClient {
     public RouseClient(List<URI> servers, String token, @Nullable Path authority) {
         this(new Failover(
                 servers.stream()
-                        .map(server -> new Server(server, token, authority))
+                        .map(server -> new Server(server, token, authority, servers))
                         .toList(),
                 DEFAULT_PATIENCE));
     }
@@ -352,8 +352,12 @@ public final class RouseClient {
      * @param except the dates that the hours are for, or null for the week
      */
     public Answer set(String name, @Nullable Object value, @Nullable String except) {
-        Map<String, Object> order =
-                new HashMap<>(Map.of("key", UUID.randomUUID().toString(), "name", name));
+        return set(name, value, except, UUID.randomUUID().toString());
+    }
+
+    /** The same under a key, as a transaction has. */
+    public Answer set(String name, @Nullable Object value, @Nullable String except, String key) {
+        Map<String, Object> order = new HashMap<>(Map.of("key", key, "name", name));
         order.putAll(value == null ? Map.of("reset", true) : Map.of("value", value));
         order.putAll(except == null ? Map.of() : Map.of("except", except));
         return call("POST", "/v1/settings", order, TRY, Duration.ZERO, Answer.class);

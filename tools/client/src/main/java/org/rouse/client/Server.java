@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class Server {
     private final Map<String, String> headersOfWrites;
     private final @Nullable SSLSocketFactory tls;
 
-    Server(URI address, String token, @Nullable Path authority) {
+    Server(URI address, String token, @Nullable Path authority, List<URI> all) {
         Urls.checkCoordinator(address);
         boolean secure = "https".equals(address.getScheme());
         if (!secure && !Trust.isLoopback(address.getHost())) {
@@ -42,7 +41,7 @@ final class Server {
         this.address = address;
         prefix = address.getRawPath().replaceAll("/+$", "");
         authorization = "Bearer " + token;
-        tls = secure && authority != null ? trusting(authority) : null;
+        tls = secure && authority != null ? trusting(authority, address, all) : null;
         headersOfWrites = Map.of();
     }
 
@@ -109,11 +108,9 @@ final class Server {
         }
     }
 
-    private static SSLSocketFactory trusting(Path authority) {
+    private static SSLSocketFactory trusting(Path authority, URI address, List<URI> all) {
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, Trust.in(authority).getTrustManagers(), null);
-            return context.getSocketFactory();
+            return RevocationCheck.sockets(Trust.in(authority), address, all);
         } catch (IOException | GeneralSecurityException unreadable) {
             throw new IllegalArgumentException("cannot read the cluster's certificate from " + authority, unreadable);
         }

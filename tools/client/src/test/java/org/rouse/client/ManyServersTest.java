@@ -15,7 +15,8 @@ class ManyServersTest {
     @CsvSource({"3, 3", "7, 7", "129, 7"})
     void anAnswerThatStaysPartialIsSoughtFromOnlyAFewServers(int count, int asked) {
         List<Server> servers = IntStream.range(0, count)
-                .mapToObj(index -> new Server(Urls.parse("http://127.0.0.1:" + (20_000 + index)), "token", null))
+                .mapToObj(index ->
+                        new Server(Urls.parse("http://127.0.0.1:" + (20_000 + index)), "token", null, List.of()))
                 .toList();
 
         List<Server> merged = new Failover(servers, Duration.ZERO)

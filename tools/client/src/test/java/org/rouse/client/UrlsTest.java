@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,7 +27,7 @@ class UrlsTest {
         "ftp://host, does not begin with http://"
     })
     void aUrlWithAPartThatCannotBeUsedIsRefusedForThatReason(String url, String reason) {
-        assertThatThrownBy(() -> new Server(Urls.parse(url), "token", null))
+        assertThatThrownBy(() -> new Server(Urls.parse(url), "token", null, List.of()))
                 .hasMessageContaining(reason)
                 .hasMessageNotContaining("secret");
     }
@@ -39,7 +40,7 @@ class UrlsTest {
         "http://[::1]:80/a%20b/, http://[::1]:80/a%20b/v1/status"
     })
     void aPathInAServersUrlGoesBeforeTheRequestsPath(URI url, String asked) throws IOException {
-        assertThat(new Server(url, "token", null)
+        assertThat(new Server(url, "token", null, List.of())
                         .open("GET", "/v1/status", Duration.ZERO)
                         .getURL())
                 .hasToString(asked);

@@ -1,6 +1,9 @@
 package org.rouse.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Some zones of the tree of names, with all that lies under them. The empty zone is the root. Letter case makes no difference, as in a
@@ -8,6 +11,7 @@ import java.util.List;
  */
 public record TreeScope(List<String> zones) {
     public static final String ROOT = "";
+    private static final String HIDDEN = ":hidden-";
 
     public TreeScope {
         zones = zones.stream().map(Spelling::folded).distinct().toList();
@@ -26,6 +30,30 @@ public record TreeScope(List<String> zones) {
     public boolean overlaps(String zone) {
         String path = Spelling.folded(zone);
         return zones.stream().anyMatch(own -> isIn(path, own) || isIn(own, path));
+    }
+
+    /**
+     * The name of a rule or an owner, for a reader with this scope. A zone outside it, as in {@code smoke:b1/ward}, gives way to a
+     * digest. So names stay distinct, and a leader can tell which one is meant.
+     */
+    public String shown(String name) {
+        int colon = name.indexOf(':');
+        boolean namesAZone = colon >= 0 && (!Owners.isClient(name) || name.contains("/"));
+        return !namesAZone || overlaps(name.substring(colon + 1)) || isAlias(name) ? name : alias(name);
+    }
+
+    /** Whether a reader may have been shown this rule's or owner's name as {@code given}. */
+    public static boolean means(String given, String name) {
+        return given.equals(name) || (isAlias(given) && name.contains(":") && given.equals(alias(name)));
+    }
+
+    public static boolean isAlias(String name) {
+        return name.contains(HIDDEN) && name.matches("[^:]*" + HIDDEN + "\\p{XDigit}{12}");
+    }
+
+    private static String alias(String name) {
+        String digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
+        return name.substring(0, name.indexOf(':')) + HIDDEN + digest.substring(digest.lastIndexOf('-') + 1);
     }
 
     private static boolean isIn(String path, String zone) {

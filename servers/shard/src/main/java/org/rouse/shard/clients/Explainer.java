@@ -29,6 +29,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.TreeScope;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.HoldRows;
@@ -94,7 +95,7 @@ public final class Explainer {
             return bag(name);
         }
         for (Map.Entry<Long, Rule> rule : context.plan().rules().entrySet()) {
-            if (rule.getValue().name().equals(name)) {
+            if (TreeScope.means(name, rule.getValue().name())) {
                 return rule(rule.getKey(), rule.getValue());
             }
         }

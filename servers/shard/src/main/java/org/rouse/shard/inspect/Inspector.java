@@ -85,7 +85,7 @@ public final class Inspector {
                     .build());
             return;
         }
-        WordFilter search = new WordFilter(request.getSearch(), request.getScopeList());
+        WordFilter search = new WordFilter(request.getSearch(), request.getScopeList(), context.building());
         Inspection.Builder found = Inspection.newBuilder();
         switch (request.getView()) {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
@@ -145,7 +145,7 @@ public final class Inspector {
         for (DeviceSpec device : context.plan().devices().values()) {
             if ((request.getChangedWithinMs() == 0 || unchangedUs(device) / 1000 <= request.getChangedWithinMs())
                     && search.shows(device.getName())
-                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
+                    && search.fits(() -> device.getName() + " " + search.known(device.getCell()) + " " + health(device))
                     && device.getName().compareTo(request.getAfter()) > 0) {
                 page.offer(device);
             }
@@ -217,8 +217,8 @@ public final class Inspector {
                             HoldRows.of(context, device).stream(),
                             request.getOwed() ? HoldRows.owed(context, device) : Stream.empty())
                     .filter(row -> search.shows(device)
-                            && search.fits(
-                                    () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
+                            && search.fits(() -> String.join(
+                                    " ", device, row.getPoint(), row.getPriority(), search.shown(row.getOwner()))))
                     .toList();
             if (!rows.isEmpty() && device.compareTo(request.getAfter()) > 0) {
                 page.offer(rows);
@@ -234,11 +234,12 @@ public final class Inspector {
                         || setAside.contains(rule.name())
                 ? "disabled"
                 : throttled.contains(rule.name()) ? "throttled" : rule.watchOnly() ? "watching" : "enabled";
-        FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
+        FirstRows<Rule> page =
+                new FirstRows<>(Comparator.comparing(rule -> search.shown(rule.name())), request.getLimit());
         for (Rule rule : context.plan().rules().values()) {
             if (search.showsAny(() -> rule.lines().stream().flatMap(line -> Stream.ofNullable(line.bag())))
-                    && search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))
-                    && rule.name().compareTo(request.getAfter()) > 0) {
+                    && search.fits(() -> search.shown(rule.name()) + " " + rule.priority() + " " + state.apply(rule))
+                    && search.shown(rule.name()).compareTo(request.getAfter()) > 0) {
                 page.offer(rule);
             }
         }
@@ -313,7 +314,7 @@ public final class Inspector {
             boolean isDue =
                     row.getLow() || (!row.getDue().isEmpty() && row.getDue().compareTo(lastDay) <= 0);
             if ((isDue || !onlyDue)
-                    && search.fits(() -> row.getDevice() + " " + row.getDrainedBy())
+                    && search.fits(() -> row.getDevice() + " " + search.shown(row.getDrainedBy()))
                     && row.getDevice().compareTo(request.getAfter()) > 0) {
                 page.offer(row);
             }
@@ -329,7 +330,7 @@ public final class Inspector {
             if (!WiredSpecs.isWired(device)
                     && search.shows(device.getName())
                     && (path.getHops() > 0 || health.equals("silent"))
-                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health)) {
+                    && search.fits(() -> device.getName() + " " + search.known(device.getCell()) + " " + health)) {
                 double arrives = Math.pow(1 - path.getLossPercent() / 100.0, path.getHops());
                 page.offer(LinkRow.newBuilder()
                         .setDevice(device.getName())
@@ -351,8 +352,9 @@ public final class Inspector {
             if (timeline.txn().getHome().equals(context.building())
                     && (timeline.isDecided() || context.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
                     && search.showsAny(() -> Stream.of(timeline.bags().split(" ")))
-                    && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
-                            + (timeline.isConfirmed() ? " confirmed " : " ") + timeline.bags())) {
+                    && search.fits(() -> Protos.text(timeline.txn()) + " " + search.shown(timeline.cause()) + " "
+                            + timeline.outcome() + (timeline.isConfirmed() ? " confirmed " : " ")
+                            + search.known(timeline.bags()))) {
                 page.offer(timeline);
             }
         }

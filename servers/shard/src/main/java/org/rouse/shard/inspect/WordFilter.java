@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.rules.TreeScope;
 
@@ -11,10 +12,12 @@ import org.rouse.rules.TreeScope;
 final class WordFilter {
     private final List<String> words;
     private final TreeScope scope;
+    private final boolean seesAll;
     private long found;
 
-    WordFilter(String text, List<String> zones) {
+    WordFilter(String text, List<String> zones, String building) {
         scope = new TreeScope(zones.isEmpty() ? List.of(TreeScope.ROOT) : zones);
+        seesAll = scope.covers(building);
         words = Arrays.stream(text.toLowerCase(Locale.ROOT).split("\\s+"))
                 .filter(word -> !word.isEmpty())
                 .toList();
@@ -29,11 +32,21 @@ final class WordFilter {
 
     /** Ask this first, so that what is hidden is not counted. */
     boolean shows(String name) {
-        return scope.isEverywhere() || scope.covers(name);
+        return seesAll || scope.covers(name);
     }
 
     boolean showsAny(Supplier<Stream<String>> names) {
-        return scope.isEverywhere() || names.get().anyMatch(scope::covers);
+        return seesAll || names.get().anyMatch(scope::covers);
+    }
+
+    /** Rules and owners are sought and sorted by the names that the asker is shown. */
+    String shown(String name) {
+        return scope.shown(name);
+    }
+
+    /** Those of these paths, with spaces between, that the asker may know of. */
+    String known(String paths) {
+        return Arrays.stream(paths.split(" ")).filter(scope::overlaps).collect(Collectors.joining(" "));
     }
 
     long found() {

@@ -2,6 +2,7 @@ package org.rouse.cli.bags;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
@@ -9,6 +10,7 @@ import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Answer;
+import org.rouse.client.NoAnswerException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +43,9 @@ public final class SetCommand implements Callable<Integer> {
     @Option(names = "--why", required = true, paramLabel = "TEXT", description = "Your reason, for the audit.")
     private String why;
 
+    @Option(names = "--key", description = "Makes it safe to run this command again. Else a new one.")
+    private @Nullable String key;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -53,7 +58,13 @@ public final class SetCommand implements Callable<Integer> {
             throw Exit.badInput("give either a value or --reset");
         }
         Object given = value != null && value.matches("[-+]?[0-9]*\\.?[0-9]+") ? new BigDecimal(value) : value;
-        Answer answer = cluster.client().because(why).set(name, given, except);
+        String used = key == null ? UUID.randomUUID().toString() : key;
+        Answer answer;
+        try {
+            answer = cluster.client().because(why).set(name, given, except, used);
+        } catch (NoAnswerException silence) {
+            throw TransactionOptions.unanswered(silence, used);
+        }
         if (reset
                 && except != null
                 && answer.committed()

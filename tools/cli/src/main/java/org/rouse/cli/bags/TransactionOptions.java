@@ -71,11 +71,15 @@ final class TransactionOptions {
         try {
             answer = client.submit(transaction);
         } catch (NoAnswerException silence) {
-            throw Exit.failed(silence.getMessage() + ". There is no outcome yet; run this again with --key " + used);
+            throw unanswered(silence, used);
         }
         Answer last = waiting && isPending(answer) ? awaitParts(output, client, used, answer) : answer;
         output.result(last, () -> Answers.inFull(last));
         return (waiting ? last.applied() : last.committed()) ? Exit.FINE : Exit.FAILED;
+    }
+
+    static RuntimeException unanswered(NoAnswerException silence, String key) {
+        return Exit.failed(silence.getMessage() + ". There is no outcome yet; run this again with --key " + key);
     }
 
     private static Answer awaitParts(Output output, RouseClient client, String key, Answer first)

@@ -40,7 +40,10 @@ public final class LogoutCommand implements Callable<Integer> {
                 throw refusal;
             }
         }
-        output.result(Map.of("signed_out", true), () -> "Signed out.");
+        String rest = Credentials.hasToken(cluster.folder())
+                ? " Commands now use the token in " + cluster.folder() + "; remove it if others use this machine."
+                : "";
+        output.result(Map.of("signed_out", true), () -> "Signed out." + rest);
         return Exit.FINE;
     }
 }

@@ -35,6 +35,8 @@ public final class WatchCommand implements Callable<Integer>, RouseClient.Watche
     @Mixin
     private Output output;
 
+    private boolean hasGap;
+
     @Override
     public Integer call() throws IOException {
         if (left < 1) {
@@ -43,7 +45,7 @@ public final class WatchCommand implements Callable<Integer>, RouseClient.Watche
         RouseClient client = cluster.client();
         output.progress("Watching " + (building == null ? "every building" : building) + "; Ctrl-C stops.");
         client.watch(building, this);
-        return Exit.FINE;
+        return hasGap ? Exit.FAILED : Exit.FINE;
     }
 
     @Override
@@ -54,6 +56,7 @@ public final class WatchCommand implements Callable<Integer>, RouseClient.Watche
 
     @Override
     public boolean missed(String name, long count) {
+        hasGap = true;
         output.progress("Fell behind, and missed " + Output.count(count, "outcome") + " of " + name + ".");
         return true;
     }
