@@ -16,7 +16,7 @@
 
 A watcher's page is also cut to size before it is decoded. Each request used to decode every recent decision.
 
-By reading, the API's bodies and responses, the transport's inboxes and send queues, Raft's proposals and the feeds' changes were bounded in bytes already. The transport's and Raft's bounds are for each peer or group, and do not follow the heap.
+By reading, the API's bodies and responses, the transport's inboxes and send queues, Raft's proposals and the feeds' changes were bounded in bytes already. The transport's [now have one together](bug-queues-add-up-beyond-the-heap.md). Raft's is for each group, and does not follow the heap.
 Records that wait for a slow disk (`DecisionHistory`, `VolumeStore`) still have no bound in bytes.
 
 **Cost.** One pass over each transaction's text. A glob counts as the most that any may expand to, so with 2 GiB about 600 such `normal` transactions can wait at a node. A building answers two searches at a time.

@@ -17,6 +17,10 @@ final class BoundedInbox {
         this.limitBytes = limitBytes;
     }
 
+    long waitingBytes() {
+        return waitingBytes.get();
+    }
+
     boolean offer(int bytes, Runnable delivery) {
         if (waitingBytes.get() >= limitBytes) {
             return false;

@@ -78,6 +78,10 @@ final class Dialler {
         return refused;
     }
 
+    long unsentBytes() {
+        return outbox.unsentBytes();
+    }
+
     void send(String mailbox, byte[] message) {
         usedNs = System.nanoTime();
         outbox.add(mailbox, message);

@@ -52,6 +52,12 @@ final class RemoteNode {
         return true;
     }
 
+    long unsentBytes() {
+        Dialler own = dialler;
+        Accepted theirs = accepted;
+        return (own == null ? 0 : own.unsentBytes()) + (theirs == null ? 0 : theirs.outbox.unsentBytes());
+    }
+
     boolean isGone() {
         Dialler own = dialler;
         Accepted theirs = accepted;

@@ -24,16 +24,18 @@ final class SendQueue {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean writeAsked = new AtomicBoolean();
     private final long limitBytes;
+    private final QueueBudget shared;
     private final LongAdder dropped;
     private volatile @Nullable Channel channel;
 
-    SendQueue(long limitBytes, LongAdder dropped) {
+    SendQueue(long limitBytes, QueueBudget shared, LongAdder dropped) {
+        this.shared = shared;
         this.limitBytes = limitBytes;
         this.dropped = dropped;
     }
 
     void add(String mailbox, byte[] message) {
-        if (unsentBytes.get() >= limitBytes) {
+        if (unsentBytes.get() >= limitBytes || !shared.admits(unsentBytes.get(), message.length)) {
             dropped.increment();
             return;
         }
@@ -41,6 +43,10 @@ final class SendQueue {
         unsentBytes.addAndGet(letter.costBytes());
         letters.add(letter);
         askToWrite();
+    }
+
+    long unsentBytes() {
+        return unsentBytes.get();
     }
 
     boolean isEmpty() {

@@ -41,6 +41,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private static final AttributeKey<Long> SERIAL = AttributeKey.valueOf("rouse.serial");
     private static final long COORDINATOR_QUEUE_BYTES = 128L << 20;
     private static final long GATEWAY_QUEUE_BYTES = 4L << 20;
+    private static final long ALL_GATEWAYS_BYTES = 128L << 20;
     private static final int MOST_CONNECTIONS = 16_384;
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -58,6 +59,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final AtomicLong warnedNs = new AtomicLong(System.nanoTime() - WARNING_GAP_NS);
     private final LongAdder dropped = new LongAdder();
     private final LongAdder broken = new LongAdder();
+    private final QueueBudget ofCoordinators =
+            new QueueBudget(Runtime.getRuntime().maxMemory() / 4, () -> queuedBytes(true));
+    private final QueueBudget ofGateways = new QueueBudget(
+            Math.min(ALL_GATEWAYS_BYTES, Runtime.getRuntime().maxMemory() / 8), () -> queuedBytes(false));
     private volatile Predicate<String> cutOff = peer -> false;
     private volatile @Nullable Channel listener;
     private volatile Set<InetAddress> coordinatorsMachines = Set.of();
@@ -206,7 +211,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     SendQueue outboxTo(Identity.Kind other) {
         boolean betweenCoordinators = kind() == Identity.Kind.COORDINATOR && other == Identity.Kind.COORDINATOR;
-        return new SendQueue(betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, dropped);
+        return new SendQueue(
+                betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES,
+                other == Identity.Kind.COORDINATOR ? ofCoordinators : ofGateways,
+                dropped);
     }
 
     void deliver(String from, String mailbox, byte[] message) {
@@ -236,9 +244,22 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     private void post(String from, String name, byte[] message) {
         Mailbox mailbox = mailboxes.get(name);
-        if (mailbox == null || !mailbox.offer(from, message)) {
+        if (mailbox == null
+                || !mailbox.offer(from, message, Identity.isCoordinator(from) ? ofCoordinators : ofGateways)) {
             dropped.increment();
         }
+    }
+
+    /** What waits to go to one kind of node, or has come from it. */
+    private long queuedBytes(boolean coordinators) {
+        long bytes = 0;
+        for (RemoteNode peer : peers.values()) {
+            bytes += Identity.isCoordinator(peer.name()) == coordinators ? peer.unsentBytes() : 0;
+        }
+        for (Mailbox mailbox : mailboxes.values()) {
+            bytes += (coordinators ? mailbox.fromCoordinators : mailbox.fromGateways).waitingBytes();
+        }
+        return bytes;
     }
 
     private RemoteNode admit(long serial, Identity identity, Channel channel) {
@@ -264,9 +285,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     /** Gateways have a queue of their own, so that a flood from one cannot crowd out the coordinators. */
     private record Mailbox(Receiver receiver, BoundedInbox fromCoordinators, BoundedInbox fromGateways) {
-        boolean offer(String from, byte[] message) {
+        boolean offer(String from, byte[] message, QueueBudget shared) {
             BoundedInbox boundedInbox = Identity.isCoordinator(from) ? fromCoordinators : fromGateways;
-            return boundedInbox.offer(message.length, () -> receiver.receive(from, message));
+            return shared.admits(boundedInbox.waitingBytes(), message.length)
+                    && boundedInbox.offer(message.length, () -> receiver.receive(from, message));
         }
     }
 

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.platform.VirtualClock;
 
 @Timeout(60)
 class TlsTransportTest {
@@ -347,6 +348,22 @@ class TlsTransportTest {
             assertThat(one.droppedMessages()).isGreaterThan(150);
             await(() -> one.brokenConnections() > 0);
         }
+    }
+
+    @Test
+    void manyStuckMailboxesTogetherTakeOnlyAShareOfTheHeapAndAnotherStillGetsItsMessage() throws Exception {
+        byte[] megabyte = new byte[1 << 20];
+        long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+        for (long sent = 0; sent < heapMib; sent++) {
+            if (sent % 100 == 0) {
+                one.listen("stuck" + sent / 100, new VirtualClock(0), (from, message) -> {});
+            }
+            one.send(ONE, "stuck" + sent / 100, megabyte);
+        }
+        one.send(ONE, "box", bytes(1));
+
+        assertThat(heapMib - one.droppedMessages()).isBetween(heapMib / 5, heapMib / 3);
+        assertThat(atOne.take()).isNotNull();
     }
 
     private Path init(String name) throws IOException {
