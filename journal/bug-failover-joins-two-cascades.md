@@ -1,7 +1,5 @@
 # A change of leader can join two cascades
 
-Fixed where each rule's `when` lies in one building. Open where one reads another building's bag, and through `then`.
-
 **Found by.** The author of the fix for [failover-throttles-a-finished-cascade](bug-failover-throttles-a-finished-cascade.md).
 
 **How it showed.** Two rules in two buildings count to 12, both leaders change, and a client starts the count again, all within 3 s. The second count was taken to go on from the first, and was throttled once the two passed 32 turns.
@@ -13,9 +11,12 @@ Without that guess a real loop gets 32 free turns at each change of leader.
 **Fix.** The first word of a commit now says whether its count is whole, and such a count is believed. It is not whole if it goes back to a commit whose first word was lost, to a match that a new leader found waiting,
 to a later stage, or to a rule that follows another building's bag.
 
-**What is left.** A change that a feed brings without a count may be a client's, or a firing's whose count was lost. A stage that the last leader left has none either. There the guess stays.
-To tell them apart, each change in a feed and each owed stage would have to log its count. That was not built: it changes two logged formats to spare a throttle that ends by itself.
+**The second fix.** That left the guess in place for every rule that reads another building, and for every rule while any stage was owed. Now a count is distrusted only where one really may be lost.
+A feed says whether it lists all the changes that firings made, and whether each count is whole. A later stage hands its count on as it got it. A stage that the last leader left makes only the rules that watch its bags guess.
+The count of a far commit is logged with [its date](bug-match-handed-between-buildings-fires-twice.md), so a lost word no longer loses it.
 
-**Cost.** One flag in that message. A leader of 0.2.0 never sets it, so its counts are distrusted as before.
+**Where the guess stays.** After a change that came by a repeated feed, by a stage of the last leader's or another building's, or from another site. Nothing then tells a loop from a new cascade, and the throttle ends by itself.
 
-**Tests.** `LoopFailoverTest.aCascadeBetweenTwoBuildingsThatEndedJustBeforeAFailoverIsNotCountedWithTheNext` guards the fix, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess. `aFinishedCascadeWhoseRuleReadsAnotherBuildingIsNotCountedWithTheNextLeadersFirst` is the expected failure.
+**Cost.** Three flags in messages between shards, and the count in the log of a far commit within a cascade. An older leader sets none, so its counts are distrusted as before.
+
+**Tests.** `LoopFailoverTest`: the cases of a cascade that "is not counted with the next" guard the fixes, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess.

@@ -34,10 +34,11 @@ An earlier version of this entry ruled dating out, because "the error is a messa
 
 **The third fix.** A share whose first word was lost asked its home, and that answer alone left out the other shares' writes. A token that had moved then seemed to have been nowhere for a while. The fault search found it.
 
-**What is left.** The date of a decision travels only with its first word. If that is lost, the share counts from when its building hears. A leader of 0.3.0 tells no time.
+**The fourth fix.** The date of a decision travelled only with its first word. If that was lost, the share counted from when its building heard, and one match committed twice.
+The home now logs the date with what it owes that building, so every repeat and every answer has it, under any leader. A word also dates the last four commits that it may be the first to imply.
+
+**Cost.** A `CommitOrigin` in the log for each far share that writes a bag which is watched across buildings, at cluster version 5. At first every far share had one, which ordinary commits do not need.
+
+**What is left.** A share whose building has had all its coordinators down since the decision counts from when it hears, since its steady clock has missed that time.
 
 **Tests.** `HalfShownTest`, `PeerClockTest`.
-
-## Still open
-
-With the first word lost, one match commits twice. `HalfShownTest` has the expected failure.

@@ -2,7 +2,12 @@
 
 **Found by.** A reading of the manual against the promises.
 
-**What goes wrong.** With no deadband, a point that changes over twice a second can fall 40 s behind and lose readings.
+**Showed.** With its allowance spent, a point that changed five times a second fell 40 s behind, and its trend lacked 26 of 50 readings.
 
-**Fix.** None: it is open.
-`SeededTrendsTest.aSensorThatChangesFiveTimesASecondLosesNoReading` is expected to fail: with the allowance spent, the trend lacks 26 of 50 readings.
+**Cause.** Such a sensor sent eight samples every 2 s, however many waited, until its backlog overflowed.
+
+**Fix.** It stops saving on reports while more readings wait than one frame holds. A first try only sent full frames sooner, and left the device asleep for the answer. It still lost readings.
+
+**Cost.** Such a sensor sends more frames, and listens for their answers, so it drains its battery faster. That was not measured. It needs new firmware.
+
+**Test.** `SeededTrendsTest.aSensorThatChangesFiveTimesASecondLosesNoReading`.

@@ -10,6 +10,11 @@
 
 **Tests.** `LateDecisionTest`.
 
-## Still open
+## When both clocks stand still
 
-A leader whose clocks both stand still for 3 s commits on a vote from before. `LateDecisionTest` has the expected failure.
+Each gateway keeps a lower bound on the leader's clock, and sends it with every batch. If that is ahead of the clock itself, the leader has stood still, and `SuspendDetector` now takes it so.
+Earlier votes are then asked for again, and a commit that was already proposed is reported as a `stale-vote`, with its true age.
+
+**Still open.** The leader reads its messages in order. If the last vote was sent just as the machine stopped, the commit is proposed before any message can show the standstill.
+Up to that moment the leader sees the same clocks and messages as in a run with no suspension, in which it must commit. One more round trip before each decision would only move
+the moment, as with [a log that stalls](bug-slow-log-ages-a-vote.md). The report needs the gateway's later batches to be read before the entry commits. `LateDecisionTest` has the expected failure.

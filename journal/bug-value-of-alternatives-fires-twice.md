@@ -24,6 +24,13 @@ A match that ends while a new value is due is still recorded as `missed`. One th
 
 `TrueMissesTest` plays both, and failed under the old checks. `FaintMatchesTest` has the nearest false records, which still fail.
 
-## Still open
+## A value that really left
 
-A value that leaves every alternative for 10 s and returns does not fire the resting rule, as it would on a plain line. `AlternativeValuesTest` has the expected failure.
+That price was a bug too. A value that left every alternative for 10 s, and returned, did not fire the resting rule, as it would on a plain line.
+
+**Fix.** [The timeline](match-timeline.md) has the steps that the options above lacked. When they show that the last commit's values left and came back, the alternatives are asked.
+The match is due again once all have been heard, and none can have shown those values meanwhile. An unfit, blind or unheard alternative may have, so the last commit then stands.
+
+**Cost.** A probe for each alternative, each time that a value comes back unfired. Nothing new is logged.
+
+**Tests.** `AlternativeValuesTest`, under one leader and across a change.

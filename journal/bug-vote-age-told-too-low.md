@@ -1,7 +1,5 @@
 # A stale vote is reported as younger than it was
 
-**Open.** `MisdatedVoteTest` shows it, beside a control with right dates.
-
 **Found by** soak seed 10114484, which fails `fresh-votes` in 0.4.0. A reading had been false for 2,562 ms at the commit, and
 the vote was reported as 2,387 ms old.
 
@@ -12,6 +10,12 @@ the same from a power cut of all coordinators, during which their dates are put 
 
 The first guess, that the age omits a message's wait between two buildings, was wrong.
 
-**Why it is not mended.** To a replica that has restarted, an entry that waited 6 s under a date that was 2 s ahead looks like
-one that waited 4 s. The honest report is "age unknown" for every commit whose wait no running clock saw. That needs a new
-field in the log, the API and the checks, and was not tried. The commit itself is the same either way.
+**Fix.** Each entry has both clocks, so the log shows where the date jumped forward. A replica that has not seen the wait itself adds those jumps to it.
+It also reports every such commit, however short the dates make its wait, and the text says that the age goes by the date and may be more.
+
+**What no fix can reach.** A date that was ahead from before the last snapshot shows no jump. To a replica that has restarted, an entry that waited 6 s under a date
+that was always 2 s ahead looks like one that waited 4 s. The commit is reported in both runs, and only the number can be too low.
+
+**Cost.** After a date was rightly set forward, the age is too high by as much. No format changes.
+
+**Test.** `MisdatedVoteTest`.

@@ -166,6 +166,17 @@ final class MissRecorder {
     void judgeAtRetirement() {
         stage = Stage.RULE_IS_GOING;
         judge();
+        Match current = timeline.current();
+        Long crossedWallUs = current == null ? null : history.crossedWallUs(current);
+        if (current != null && crossedWallUs != null && !history.isSettled(current) && !history.wasOwed(current)) {
+            mayHaveRunOut(crossedWallUs, List.of(), true);
+        }
+    }
+
+    private void mayHaveRunOut(long beganWallUs, List<String> blind, boolean needsRecord) {
+        String why = "its timer was running when all coordinators went down, for a match that began at "
+                + Instant.ofEpochSecond(beganWallUs / 1_000_000);
+        failures.mayHaveMissed(rule, why, blind, needsRecord);
     }
 
     /** A new step can show that there may have been a match where the timeline has none, since it lacks what some line showed then. */
@@ -335,9 +346,7 @@ final class MissRecorder {
                 String why = "it may have begun while " + String.join(", ", joined) + " waited to join";
                 failures.mayHaveMissed(rule, why, joined, needsRecord);
             } else if (!isSure && crossedWallUs != null) {
-                String why = "its timer was running when all coordinators went down, for a match that began at "
-                        + Instant.ofEpochSecond(crossedWallUs / 1_000_000);
-                failures.mayHaveMissed(rule, why, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
+                mayHaveRunOut(crossedWallUs, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
             } else if (!isSure && isSqueezed(match)) {
                 List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
                 failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);

@@ -106,6 +106,30 @@ class HiddenMatchesTest {
         assertThat(stories(played)).containsOnlyOnce("committed").doesNotContain("missed");
     }
 
+    @Test
+    void aLateAlternativeThatStillProlongsAServedMatchAfterAnOutageCommitsNoUnmarkedRepeat() {
+        Played played = room("; " + EITHER)
+                .sample(12_000, "a/y", 2, "")
+                .fault("at: 14s, do: jam, target: device a/x, for: 36s")
+                .sample(24_000, "a/x", 1, "")
+                .sample(36_000, "a/y", 0, "")
+                .fault("at: 38s, do: kill, target: coordinators, for: 6s")
+                .play(100);
+
+        assertThat(stories(played)).containsExactly("committed", "may be a repeat [a/x]");
+    }
+
+    @Test
+    void aTimerThatMayHaveRunOutInAnOutageIsOnRecordThoughAnEditStartsItAgain() {
+        Stage stage = room("for 10s; " + EITHER)
+                .sample(12_000, "a/x", 1, "")
+                .fault("at: 14s, do: kill, target: coordinators, for: 20s")
+                .sample(43_000, "a/x", 0, "");
+        forget(stage, 37_000, Forgetting.EDIT);
+
+        assertThat(stories(stage.play(100))).containsExactly("may have missed []");
+    }
+
     /** The sensor x changes a hundred times, while the value of y that half of them equal goes unheard. */
     private Stage crowdedOut() {
         Stage stage = room("; rd a/x (\"v\", ?v > 0); rd a/y (\"v\", ?v)")
