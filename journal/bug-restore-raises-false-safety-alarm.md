@@ -6,9 +6,9 @@
 
 **Cause.** The site is applied before the bags are loaded, and a paused rule stood back only from its building's first page on. Nor are all buildings loaded at one moment.
 
-**Fix.** It stands back for as long as a load is owed. For 10 s after its own load, a rule that reads another building looks only when a bag of its own changes.
+**Fix.** It stands back for as long as a load is owed. The restore tells each building when all are loaded. Until 10 s after that, a rule that reads another building looks only when a bag of its own changes.
 
-**Cost.** Such a rule's `blocked` can come 10 s later in that pause. A building that is loaded over 10 s after another can still cause the false alarm, but no firing.
+**Cost.** Such a rule's `blocked` can come 10 s later in that pause. One logged field, and one more order for each building.
 
 **Tests.** `RestoredRulesTest.whatABagHoldsUntilItIsLoadedCallsNobody`.
-`aBuildingThatIsLoadedLongAfterAnotherCallsNobody`, with a load that is 20 s late, is expected to fail.
+`aBuildingThatIsLoadedLongAfterAnotherCallsNobody`, with a load that is 20 s late, failed while the 10 s counted from a building's own load.

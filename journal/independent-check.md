@@ -606,7 +606,7 @@ token's end, since a stream looked at its token only every 250 ms. It now also l
 
 In 74105 all clocks were 40 days ahead from 42 s to 100 s, and two coordinators' had been ahead briefly before. Once they were right, the trends lacked 2,966 values of 30 s to 108 s, and did not say `incomplete`.
 `TrendRecorder` dates a sample by its leader's clock, and `TrendSearch.answer` ends every search at the present, whatever `until` asks for. So, by reading, the samples are on disk, hidden until
-their wrong date comes, and would then show among that day's true ones. That was not tried. Nor is it known why 89 of the missing values are from over 2 s after the clocks were set right. It is not mended.
+their wrong date comes, and would then show among that day's true ones. That was not tried. Nor is it known why 89 of the missing values are from over 2 s after the clocks were set right. [The fix](bug-trends-under-a-clock-that-was-ahead.md) came later.
 
 ## Superseded firings, and stages that wait for a person
 

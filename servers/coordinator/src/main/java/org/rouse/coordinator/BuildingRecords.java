@@ -17,6 +17,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.platform.Loop;
 import org.rouse.shard.recording.FactRecorder;
+import org.rouse.shard.recording.TrendDates;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
@@ -62,6 +63,7 @@ final class BuildingRecords {
 
     void reached(long index, ShardState state) {
         audit.reached(state.epoch().number(), index, recorder.steadyUs());
+        trends.runAheadBy(recorder.trendsAheadUs());
         trends.reached(state.epoch().number(), index, recorder.steadyUs());
     }
 
@@ -97,7 +99,8 @@ final class BuildingRecords {
         } else {
             long wallUs = loop.wallUs();
             Plan plan = state.plan();
-            trends.read(all -> TrendSearch.answer(all, request.getTrend(), plan, wallUs), orExcuse);
+            TrendDates dates = recorder.trendDates();
+            trends.read(all -> TrendSearch.answer(all, dates, request.getTrend(), plan, wallUs), orExcuse);
         }
     }
 }

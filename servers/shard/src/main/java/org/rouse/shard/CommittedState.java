@@ -23,6 +23,7 @@ import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.shard.proto.TrendTimes;
 import org.rouse.shard.recording.FactRecorder;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
@@ -67,7 +68,7 @@ final class CommittedState implements ShardState.Listener {
 
     void recordWith(FactRecorder newRecorder) {
         recorder = newRecorder;
-        recorder.startAt(state, steadyUs, wallUs);
+        recorder.startAt(state, steadyUs, wallUs, TrendTimes.getDefaultInstance());
     }
 
     VisibilityReports visibility() {
@@ -105,7 +106,7 @@ final class CommittedState implements ShardState.Listener {
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         if (recorder != null) {
-            recorder.beginEntry(steadyUs, wallUs, state);
+            recorder.beginEntry(steadyUs, wallUs, version, state);
         }
         clock.follow(entry);
         unreported.follow(entry, clock.sinceUs(entry));
@@ -187,13 +188,15 @@ final class CommittedState implements ShardState.Listener {
         Plan plan = state.plan();
         StateSnapshot stateSnapshot = new StateSnapshot(state);
         List<ByteString> chunks = new ArrayList<>();
-        chunks.add(SnapshotHeader.newBuilder()
+        SnapshotHeader.Builder header = SnapshotHeader.newBuilder()
                 .setFormat(version)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
-                .addAllUnreported(unreported.all())
-                .build()
-                .toByteString());
+                .addAllUnreported(unreported.all());
+        if (recorder != null) {
+            recorder.writeTo(header);
+        }
+        chunks.add(header.build().toByteString());
         MachineImage answers = version >= KeyBook.ON_DISK_SINCE_VERSION ? keys.image() : keys.imageWithoutFiles();
         chunks.addAll(answers.chunks());
         return () -> {
@@ -223,7 +226,7 @@ final class CommittedState implements ShardState.Listener {
         keys.forgetOld(steadyUs);
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
         if (recorder != null) {
-            recordWith(recorder);
+            recorder.startAt(state, steadyUs, wallUs, header.getTrendTimes());
         }
     }
 

@@ -21,7 +21,6 @@ import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.Backups;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.scenario.Fault.Action;
@@ -209,7 +208,6 @@ class RestoredRulesTest {
     }
 
     @Test
-    @KnownBug(name = "restore-raises-false-safety-alarm", failsWith = "the alarms of a rule that never matched")
     void aBuildingThatIsLoadedLongAfterAnotherCallsNobody() {
         shop.commit("put b1/fan (\"speed\", 5)");
         shop.apply(shop.edited("bag b1/purges\n", """

@@ -200,6 +200,7 @@ public final class Backups {
                                 rooms -> coordinator.apply(
                                         withRoomFor(rooms, files), who, why, 0, units, EditWaivers.ALL))
                         .thenCompose(paused -> load(paused, apply, pieces, images, who))
+                        .thenCompose(this::tellAllLoaded)
                         .thenCompose(loaded -> resumeFormer(loaded, former, who))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
     }
@@ -225,6 +226,13 @@ public final class Backups {
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         left)
                                 : CompletableFuture.completedFuture(requireNonNull(paused.get(building)))));
+    }
+
+    /** Until then, no rule believes another building's bags. */
+    private CompletableFuture<Map<String, Mended>> tellAllLoaded(Map<String, Mended> loaded) {
+        Map<String, Mended> waiting = new LinkedHashMap<>(loaded);
+        waiting.values().removeIf(answer -> !answer.getPause().getOthersLoading());
+        return owe(waiting, found -> false).thenApply(told -> loaded);
     }
 
     /** A cluster that has a site of its own may never have had a former building. */

@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.recording.DeviceVisibility;
+import org.rouse.shard.recording.TrendDates;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.tuples.Value;
 
-/** Plays a series beside its device's sight, and tells what a person would have seen from one tick up to another. */
+/** Plays a series beside its device's sight, and tells what a person would have seen from one date up to another. */
 final class Playback {
     private final TrendSample.Role role;
+    private final TrendDates dates;
+    private final long sinceDate;
     private final long since;
     private final long until;
     private final Viewer viewer;
@@ -32,10 +35,12 @@ final class Playback {
         void instant(long tick, Value value);
     }
 
-    Playback(TrendSample.Role role, long since, long until, Viewer viewer) {
+    Playback(TrendSample.Role role, TrendDates dates, long sinceDate, long untilDate, Viewer viewer) {
         this.role = role;
-        this.since = since;
-        this.until = until;
+        this.dates = dates;
+        this.sinceDate = sinceDate;
+        since = dates.firstTickAt(sinceDate);
+        until = dates.firstTickAt(untilDate);
         this.viewer = viewer;
     }
 
@@ -51,6 +56,8 @@ final class Playback {
         }
         see(sights, nextSight, until - 1, false);
         reach(until - 1);
+        // No tick may have a date in that time.
+        beginBy(since);
     }
 
     /** Follows the sights up to a tick, and gives the place of the next. Of those of one tick only the last counts. */
@@ -106,7 +113,7 @@ final class Playback {
             case THEN -> forecasts.add(sample);
             case INSTANT -> {
                 if (hasBegun) {
-                    viewer.instant(sample.tick(), requireNonNull(given));
+                    viewer.instant(dates.of(sample.tick()), requireNonNull(given));
                 }
             }
         }
@@ -116,7 +123,7 @@ final class Playback {
         if (!hasBegun && tick >= since) {
             hasBegun = true;
             if (role != TrendSample.Role.EVENT) {
-                viewer.stands(since, shown, true);
+                viewer.stands(sinceDate, shown, true);
             }
         }
     }
@@ -124,7 +131,7 @@ final class Playback {
     private void show(long tick, boolean carried, boolean evenIfTheSame) {
         Value visible = isSeen ? value : null;
         if (hasBegun && (evenIfTheSame || !Objects.equals(visible, shown))) {
-            viewer.stands(tick, visible, carried && visible != null);
+            viewer.stands(dates.of(tick), visible, carried && visible != null);
         }
         shown = visible;
     }

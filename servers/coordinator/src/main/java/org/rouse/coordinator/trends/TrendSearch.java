@@ -24,14 +24,16 @@ import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
 import org.rouse.rules.Names;
 import org.rouse.shard.recording.PointValues;
+import org.rouse.shard.recording.TrendDates;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.shard.recording.TrendSample.Role;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Value;
 
-/** Finds one page of a device's trends, or of one point's. It reads the disk. */
+/** Finds one page of a device's trends, or of one point's. It reads the disk. Its bounds are dates, and only the samples have ticks. */
 public final class TrendSearch {
     private static final int MOST_ROWS = 10_000;
+    private static final long CLOCKS_AGREE_TICKS = 60_000_000 / TICK_US;
     /** A page ends early rather than hold many more than these in memory. */
     private static final int MOST_SAMPLES = 1 << 19;
 
@@ -39,6 +41,7 @@ public final class TrendSearch {
     private static final int MOST_FORMER_DEVICES = 32;
 
     private final VolumeStore.Contents<TrendSample> trends;
+    private final TrendDates dates;
     private final Subject subject;
     private final long since;
     private final long every;
@@ -56,8 +59,10 @@ public final class TrendSearch {
         }
     }
 
-    private TrendSearch(VolumeStore.Contents<TrendSample> trends, Subject subject, TrendQuery query, long until) {
+    private TrendSearch(
+            VolumeStore.Contents<TrendSample> trends, TrendDates dates, Subject subject, TrendQuery query, long until) {
         this.trends = trends;
+        this.dates = dates;
         this.subject = subject;
         this.until = until;
         since = query.getSinceUs() / TICK_US;
@@ -66,10 +71,13 @@ public final class TrendSearch {
 
     /** A device that has left the site, or has been renamed, is found under the name that it had. */
     public static ShardReply answer(
-            VolumeStore.Contents<TrendSample> trends, TrendQuery query, Plan plan, long wallUs) {
-        long until = Math.min(
-                wallUs / TICK_US + 1,
-                query.getUntilUs() == 0 ? Long.MAX_VALUE : (query.getUntilUs() - 1) / TICK_US + 1);
+            VolumeStore.Contents<TrendSample> trends, TrendDates dates, TrendQuery query, Plan plan, long wallUs) {
+        long now = Math.max(wallUs / TICK_US, dates.latest());
+        // If the present clock is the wrong one, what is asked for is shown under earlier dates.
+        boolean isMisdated = query.getSinceUs() / TICK_US > now + CLOCKS_AGREE_TICKS
+                && dates.wasReached(query.getSinceUs() / TICK_US);
+        long until =
+                Math.min(now + 1, query.getUntilUs() == 0 ? Long.MAX_VALUE : (query.getUntilUs() - 1) / TICK_US + 1);
         List<Subject> readings = readingsOf(query.getName());
         List<Subject> inSite = readings.stream()
                 .filter(subject -> plan.devices().containsKey(subject.device))
@@ -77,11 +85,11 @@ public final class TrendSearch {
         Stream<Subject> former =
                 readings.stream().filter(subject -> !inSite.contains(subject)).limit(MOST_FORMER_DEVICES);
         for (Subject subject : Stream.concat(inSite.stream(), former).toList()) {
-            TrendPage.Builder page = new TrendSearch(trends, subject, query, until)
+            TrendPage.Builder page = new TrendSearch(trends, dates, subject, query, until)
                     .page(plan.devices().get(subject.device));
             if (page.getSeriesCount() > 0) {
                 return ShardReply.newBuilder()
-                        .setTrend(page.setIncomplete(!trends.whole())
+                        .setTrend(page.setIncomplete(!trends.whole() || isMisdated)
                                 .setTimeZone(plan.source().getTimeZone()))
                         .build();
             }
@@ -133,10 +141,10 @@ public final class TrendSearch {
             until = Math.min(until, since + share * every);
         } else {
             found.values().forEach(samples -> samples.stream()
-                    .filter(sample -> sample.tick() > since)
+                    .filter(sample -> dates.of(sample.tick()) > since)
                     .skip(share)
                     .findFirst()
-                    .ifPresent(beyond -> until = Math.min(until, beyond.tick())));
+                    .ifPresent(beyond -> until = Math.min(until, dates.of(beyond.tick()))));
         }
         TrendPage.Builder page = TrendPage.newBuilder().setNextUs(until < wanted ? until * TICK_US : 0);
         found.forEach((series, samples) -> page.addSeriesBuilder()
@@ -150,7 +158,7 @@ public final class TrendSearch {
     private List<TrendRow> rows(Role role, List<TrendSample> samples, List<TrendSample> sights) {
         if (every > 0) {
             IntervalRows intervals = new IntervalRows(since, every);
-            new Playback(role, since, until, intervals).play(samples, sights);
+            play(role, samples, sights, intervals);
             return intervals.upTo(until);
         }
         List<TrendRow> rows = new ArrayList<>();
@@ -171,20 +179,24 @@ public final class TrendSearch {
                         .build());
             }
         };
-        new Playback(role, since, until, changes).play(samples, sights);
+        play(role, samples, sights, changes);
         return rows;
+    }
+
+    private void play(Role role, List<TrendSample> samples, List<TrendSample> sights, Playback.Viewer viewer) {
+        new Playback(role, dates, since, until, viewer).play(samples, sights);
     }
 
     /** It starts with the day before, since that of the start may not have repeated its values yet. */
     private void gather() {
-        long fromUs = (since * TICK_US / DAY_US - 1) * DAY_US;
+        long fromUs = (dates.firstTickAt(since) * TICK_US / DAY_US - 1) * DAY_US;
         List<Volume> volumes = trends.volumes().stream()
                 .filter(volume ->
                         volume.outline().getBlockBytes() > 0 && volume.outline().getLatestUs() >= fromUs)
                 .toList();
         long count = 0;
         for (Volume volume : volumes) {
-            long first = volume.outline().getEarliestUs() / TICK_US;
+            long first = dates.of(volume.outline().getEarliestUs() / TICK_US);
             if (count > MOST_SAMPLES && first > since + every) {
                 until = Math.min(until, first - (first - since) % Math.max(1, every));
             }

@@ -139,12 +139,12 @@ final class VolumeFiles {
     }
 
     /** The volumes whose time is over. Both clocks must agree, since the date may be wrong and the steady clock never runs fast. */
-    List<Volume> expired(long newKeepUs, long steadyUs) {
+    List<Volume> expired(long newKeepUs, long steadyUs, long wallUs) {
         keepUs = newKeepUs;
         return volumes.stream()
                 .limit(Math.max(0, volumes.size() - 1))
                 .takeWhile(volume -> steadyUs - volume.outline().getLastSteadyUs() > keepUs
-                        && loop.wallUs() - volume.outline().getLatestUs() > keepUs)
+                        && wallUs - volume.outline().getLatestUs() > keepUs)
                 .toList();
     }
 

@@ -52,6 +52,7 @@ public final class VolumeStore<T> {
 
     private long firstSteadyUs;
     private long steadyUs;
+    private long aheadUs;
     private long keepUs = Long.MAX_VALUE;
     private boolean isShelfRead;
     private boolean isShelfOpen;
@@ -90,6 +91,11 @@ public final class VolumeStore<T> {
 
     public void keepFor(Duration time) {
         keepUs = time.toSeconds() * 1_000_000;
+    }
+
+    /** The times of new records are so far ahead of the date. */
+    public void runAheadBy(long us) {
+        aheadUs = us;
     }
 
     public void add(T record) {
@@ -272,7 +278,7 @@ public final class VolumeStore<T> {
     }
 
     private void writeBatch() {
-        List<Volume> expired = shelf.expired(keepUs, steadyUs);
+        List<Volume> expired = shelf.expired(keepUs, steadyUs, loop.wallUs() + aheadUs);
         expired.forEach(volume -> volume.outline().getRangesList().forEach(ledger::excuseThrough));
         ledger.record(List.of(range.build()));
         VolumeOutline.Builder outline = VolumeOutline.newBuilder()

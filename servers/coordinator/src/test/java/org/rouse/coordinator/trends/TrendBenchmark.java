@@ -7,6 +7,7 @@ import org.rouse.coordinator.volumes.LoneStore;
 import org.rouse.messages.proto.TrendPage;
 import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
+import org.rouse.shard.recording.TrendDates;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.shard.state.ShardState;
 
@@ -57,7 +58,11 @@ public final class TrendBenchmark {
                     .build();
             long askedNs = System.nanoTime();
             TrendPage page = lone.read(trends -> TrendSearch.answer(
-                            trends, query, new ShardState().plan(), LoneStore.START_US + WEEK_S * 1_000_000))
+                            trends,
+                            TrendDates.AS_RECORDED,
+                            query,
+                            new ShardState().plan(),
+                            LoneStore.START_US + WEEK_S * 1_000_000))
                     .getTrend();
             System.out.printf(
                     "%s: %d samples in %d rows, %d ms%n",

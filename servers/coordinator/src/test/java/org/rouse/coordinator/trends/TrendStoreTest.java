@@ -18,6 +18,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.TrendPage;
 import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
+import org.rouse.shard.recording.TrendDates;
 import org.rouse.shard.recording.TrendSample;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Value;
@@ -116,8 +117,8 @@ class TrendStoreTest {
                 .setName("b1/ahu." + point)
                 .setSinceUs(START_US)
                 .build();
-        TrendPage page = lone.read(
-                        trends -> TrendSearch.answer(trends, query, new ShardState().plan(), Long.MAX_VALUE / 2))
+        TrendPage page = lone.read(trends -> TrendSearch.answer(
+                        trends, TrendDates.AS_RECORDED, query, new ShardState().plan(), Long.MAX_VALUE / 2))
                 .getTrend();
         assertThat(page.getSeriesList()).extracting(TrendPage.Series::getPoint).containsExactly(point);
     }
@@ -130,8 +131,8 @@ class TrendStoreTest {
                 .setUntilUs(START_US + until * TICK_US)
                 .setEveryMs(everyMs);
         while (query.getSinceUs() != 0) {
-            TrendPage page = lone.read(trends ->
-                            TrendSearch.answer(trends, query.build(), new ShardState().plan(), Long.MAX_VALUE / 2))
+            TrendPage page = lone.read(trends -> TrendSearch.answer(
+                            trends, TrendDates.AS_RECORDED, query.build(), new ShardState().plan(), Long.MAX_VALUE / 2))
                     .getTrend();
             page.getSeries(0).getRowsList().stream()
                     .skip(rows.isEmpty() || everyMs > 0 ? 0 : 1)

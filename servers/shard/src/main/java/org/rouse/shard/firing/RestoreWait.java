@@ -25,7 +25,7 @@ import org.rouse.shard.state.UnknownHealth;
  * is given time to show so.
  */
 final class RestoreWait {
-    /** For so long after a building is restored, the others may still show it what they held before their own loads. */
+    /** For so long after all buildings are restored, the copies here may still show what they held before their loads. */
     private static final long OTHERS_LOAD_WITHIN_US = 10_000_000;
 
     private static final long MOST_DEVICES_JOIN_WITHIN_US = 15_000_000;
@@ -182,9 +182,14 @@ final class RestoreWait {
                 || trigger.watched.stream().allMatch(context.plan()::owns)) {
             return false;
         }
-        long leftUs = pause.getLoadedSteadyUs() + OTHERS_LOAD_WITHIN_US - context.steadyUs();
+        long leftUs = pause.getOthersLoading()
+                ? OTHERS_LOAD_WITHIN_US
+                : pause.getLoadedSteadyUs() + OTHERS_LOAD_WITHIN_US - context.steadyUs();
         if (leftUs > 0 && loading == null) {
-            loading = context.agenda().after(leftUs, () -> trigger.firings.review(trigger));
+            loading = context.agenda().after(leftUs, () -> {
+                loading = null;
+                trigger.firings.review(trigger);
+            });
         }
         return leftUs > 0 || endsAFiredMatch;
     }

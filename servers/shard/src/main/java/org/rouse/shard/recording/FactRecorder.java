@@ -4,6 +4,8 @@ import java.util.function.Consumer;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.SnapshotHeader;
+import org.rouse.shard.proto.TrendTimes;
 import org.rouse.shard.state.AlarmObserver;
 import org.rouse.shard.state.ShardState;
 
@@ -21,18 +23,34 @@ public final class FactRecorder {
     }
 
     /** The replica goes on from this state, whose last entry had these times. */
-    public void startAt(ShardState state, long lastSteadyUs, long lastWallUs) {
+    public void startAt(ShardState state, long lastSteadyUs, long lastWallUs, TrendTimes times) {
         steadyUs = lastSteadyUs;
         AlarmObserver observer = (before, after) -> audit.alarmChanged(before, after, state, isRestoring, wallUs);
         state.alarms().observe(observer);
         state.conditions().observe(observer);
-        trends.startAt(steadyUs, lastWallUs);
+        trends.startAt(steadyUs, lastWallUs, times);
     }
 
-    public void beginEntry(long entrySteadyUs, long entryWallUs, ShardState state) {
+    /** Adds what {@link #startAt} needs. */
+    public void writeTo(SnapshotHeader.Builder header) {
+        if (trends.clock().isOrdered()) {
+            header.setTrendTimes(trends.times());
+        }
+    }
+
+    public TrendDates trendDates() {
+        return new TrendDates(trends.clock().stretches(), trends.clock().nowTick());
+    }
+
+    /** By how much the times of new samples are ahead of the date. */
+    public long trendsAheadUs() {
+        return trends.clock().aheadUs();
+    }
+
+    public void beginEntry(long entrySteadyUs, long entryWallUs, int version, ShardState state) {
         steadyUs = entrySteadyUs;
         wallUs = entryWallUs;
-        trends.beginEntry(steadyUs, wallUs, state);
+        trends.beginEntry(steadyUs, wallUs, version, state);
     }
 
     /** Of the last entry. */

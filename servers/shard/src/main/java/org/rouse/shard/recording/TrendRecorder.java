@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.proto.TrendTimes;
 import org.rouse.shard.recording.TrendSample.Kind;
 import org.rouse.shard.recording.TrendSample.Role;
 import org.rouse.shard.state.DeviceState;
@@ -36,17 +38,16 @@ import org.rouse.shard.state.ShardState;
 
 /** Turns committed facts into the samples of each reading, output in force and change of health, and of the times when nobody could see them. */
 final class TrendRecorder {
-    /** Ages are rounded and leaders' clocks differ, so a time may seem to run back. One that runs back further is a clock that was set. */
-    private static final long MOST_SLIP_TICKS = 300_000_000 / TICK_US;
 
     /** So that a node's buildings do not all go through their points in the same moment. */
     private static final long DAYS_START_WITHIN_US = 3_600_000_000L;
 
     private final Consumer<TrendSample> trends;
     private final long dayStartsUs;
+    private final TrendClock clock = new TrendClock();
     private Map<String, Watched> devices = new HashMap<>();
+    private final Map<String, Latest> latest = new TreeMap<>();
     private long steadyUs;
-    private long wallUs;
     private long nowTick;
     private long previousTick;
     /** What the fact that is being applied is about to wipe from the state. */
@@ -56,13 +57,20 @@ final class TrendRecorder {
     private List<Op> resolvedOps = List.of();
     private Map<String, Optional<ValueData>> formerValues = Map.of();
 
+    /** The ticks of a device's last sample, and of the last commit that commanded it. */
+    private static final class Latest {
+        long sampledTick;
+        long commandedTick;
+    }
+
     /** A device, with the names of its series by its points' indexes. */
     private static final class Watched {
         final DeviceSpec spec;
         final String[] series;
-        long sampledTick;
+        final Latest latest;
 
-        Watched(DeviceSpec spec) {
+        Watched(DeviceSpec spec, Latest latest) {
+            this.latest = latest;
             this.spec = spec;
             series = spec.getPointsList().stream()
                     .map(point -> Objects.requireNonNullElse(Role.of(point), Role.EVENT)
@@ -76,20 +84,42 @@ final class TrendRecorder {
         this.trends = trends;
     }
 
-    void startAt(long newSteadyUs, long newWallUs) {
+    void startAt(long lastSteadyUs, long lastWallUs, TrendTimes times) {
         devices = new HashMap<>();
-        steadyUs = newSteadyUs;
-        wallUs = newWallUs;
-        nowTick = wallUs / TICK_US;
+        latest.clear();
+        for (TrendTimes.Device device : times.getDevicesList()) {
+            latestOf(device.getName()).sampledTick = device.getSampledTick();
+            latestOf(device.getName()).commandedTick = device.getCommandedTick();
+        }
+        steadyUs = lastSteadyUs;
+        clock.startAt(lastSteadyUs, lastWallUs, times);
+        nowTick = clock.nowTick();
     }
 
-    void beginEntry(long newSteadyUs, long newWallUs, ShardState state) {
-        boolean isAnotherDay = (newWallUs - dayStartsUs) / DAY_US != (wallUs - dayStartsUs) / DAY_US;
+    TrendTimes times() {
+        TrendTimes.Builder times = TrendTimes.newBuilder().addAllStretches(clock.stretches());
+        latest.forEach((name, ticks) -> {
+            if (ticks.sampledTick != 0 || ticks.commandedTick != 0) {
+                times.addDevicesBuilder()
+                        .setName(name)
+                        .setSampledTick(ticks.sampledTick)
+                        .setCommandedTick(ticks.commandedTick);
+            }
+        });
+        return times.build();
+    }
+
+    TrendClock clock() {
+        return clock;
+    }
+
+    void beginEntry(long newSteadyUs, long newWallUs, int version, ShardState state) {
+        long day = (clock.nowUs() - dayStartsUs) / DAY_US;
+        clock.beginEntry(newSteadyUs, newWallUs, version);
         steadyUs = newSteadyUs;
-        wallUs = newWallUs;
         previousTick = nowTick;
-        nowTick = inOrder(wallUs / TICK_US, nowTick);
-        if (isAnotherDay) {
+        nowTick = clock.nowTick();
+        if ((clock.nowUs() - dayStartsUs) / DAY_US != day) {
             repeatAll(state);
         }
     }
@@ -155,6 +185,7 @@ final class TrendRecorder {
             if (device == null) {
                 continue;
             }
+            device.latest.commandedTick = nowTick;
             TupleData tuple = op.getEntry().getTuple();
             String name = tuple.getFields(0).getText();
             for (int index = 0; index < device.series.length; index++) {
@@ -192,22 +223,21 @@ final class TrendRecorder {
             return;
         }
         Sample sample = sampled.getSample();
-        long earlierTick = device.sampledTick;
-        long tick = inOrder(tick(sampled.getTakenSteadyUs()), earlierTick);
-        device.sampledTick = tick;
+        long earlierTick = device.latest.sampledTick;
+        long tick = clock.inOrder(tick(sampled.getTakenSteadyUs()), earlierTick);
+        device.latest.sampledTick = tick;
         if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
             if (heardUs != 0) {
                 // A commit may come after the boot, on a vote from before it. The power cut still shows.
                 long lastTick = Math.max(tick(heardUs), Math.min(commandedTick, tick - 2));
                 unseen(name, Math.max(lastTick, earlierTick) + 1, tick);
             }
-            see(name, DeviceVisibility.READINGS, tick);
-            see(
-                    name,
-                    DeviceVisibility.of(state, name) == DeviceVisibility.ALL
-                            ? DeviceVisibility.ALL
-                            : DeviceVisibility.READINGS,
-                    nowTick);
+            DeviceVisibility sight = DeviceVisibility.of(state, name) == DeviceVisibility.ALL
+                    ? DeviceVisibility.ALL
+                    : DeviceVisibility.READINGS;
+            boolean isCommandedSince = clock.isOrdered() && device.latest.commandedTick >= tick;
+            see(name, isCommandedSince ? sight : DeviceVisibility.READINGS, tick);
+            see(name, sight, nowTick);
             outputs(name, state);
         }
         int index = sample.getPoint();
@@ -235,7 +265,7 @@ final class TrendRecorder {
 
     /** Of readings that were replaced on their way, only the extremes are known, and not when they were taken. */
     private void skipped(String series, Skipped summary, long tick, long earlierTick) {
-        long fromTick = Math.min(tick, inOrder(tick - summary.getSpanMs() * 1000L / TICK_US, earlierTick));
+        long fromTick = Math.min(tick, clock.inOrder(tick - summary.getSpanMs() * 1000L / TICK_US, earlierTick));
         add(series, fromTick, Kind.VALUE, null);
         Stream.of(summary.getLeast(), summary.getGreatest())
                 .distinct()
@@ -256,6 +286,7 @@ final class TrendRecorder {
     /** After a new site or a restore, which may add, remove, rename or reset any point. */
     private void changedWhole(ShardState state) {
         Map<String, Watched> former = devices;
+        latest.keySet().retainAll(state.plan().devices().keySet());
         devices = new HashMap<>();
         values(state).forEach((series, value) -> {
             Optional<ValueData> before = formerValues.getOrDefault(series, Optional.empty());
@@ -272,11 +303,8 @@ final class TrendRecorder {
         formerValues.keySet().forEach(series -> add(series, nowTick, Kind.REMINDER, null));
         formerValues = Map.of();
         for (String name : state.plan().devices().keySet()) {
-            Watched earlier = former.get(name);
-            if (earlier == null) {
+            if (!former.containsKey(name)) {
                 see(name, DeviceVisibility.of(state, name), nowTick);
-            } else {
-                requireNonNull(devices.get(name)).sampledTick = earlier.sampledTick;
             }
             if (!state.device(name).holds().isEmpty()) {
                 outputs(name, state);
@@ -354,32 +382,33 @@ final class TrendRecorder {
         Watched device = devices.get(name);
         DeviceSpec spec = device == null ? state.plan().devices().get(name) : null;
         if (spec != null) {
-            device = new Watched(spec);
+            device = new Watched(spec, latestOf(name));
             devices.put(spec.getName(), device);
         }
         return device;
     }
 
+    private Latest latestOf(String device) {
+        return latest.computeIfAbsent(device, any -> new Latest());
+    }
+
     private long tick(long atSteadyUs) {
-        return (wallUs - (steadyUs - atSteadyUs)) / TICK_US;
+        return clock.tick(atSteadyUs);
     }
 
     /**
      * Of the last commit that changed the device and so had its vote, or zero. Other word of an actuator may be minutes old. The commit's row has its
-     * entry's time, which may fall in the next tick.
+     * entry's time, which a busy leader makes much later.
      */
     private long commandedTick(ShardState state, String device) {
         OperatorNotes.Change change = state.notes().lastChange(device);
-        return change == null || change.txn() == null ? 0 : tick(change.steadyUs()) + 1;
+        long decidedTick = change == null || change.txn() == null ? 0 : tick(change.steadyUs()) + 1;
+        return clock.isOrdered() ? Math.max(decidedTick, latestOf(device).commandedTick) : decidedTick;
     }
 
     private static long heardUs(ShardState state, String device) {
         DeviceState known = state.device(device);
         return known.quietSinceUs() != 0 ? known.quietSinceUs() : known.sampledUs();
-    }
-
-    private static long inOrder(long tick, long earlierTick) {
-        return tick < earlierTick && tick > earlierTick - MOST_SLIP_TICKS ? earlierTick : tick;
     }
 
     private static ValueData text(String text) {

@@ -1,5 +1,7 @@
 package org.rouse.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,10 @@ final class RecoveryFacts {
         }
         if (mending.getOrder().hasOweLoad()) {
             state.epoch = state.epoch.withLoadOwed(mending.getOrder().getOweLoad());
+            if (!state.epoch.isHalfRestored()
+                    && requireNonNull(state.epoch.pause()).getOthersLoading()) {
+                state.epoch = withOthersLoading(state.epoch.loadedAt(mending.getSteadyUs()), false);
+            }
             if (mending.getEmptiesClock()) {
                 state.shardBags.reset(Names.CLOCK);
             }
@@ -61,7 +67,7 @@ final class RecoveryFacts {
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
             if (mending.getNotesUnjudged()) {
                 UnknownHealth.noteAll(state);
-                epoch = epoch.loadedAt(mending.getSteadyUs());
+                epoch = withOthersLoading(epoch.loadedAt(mending.getSteadyUs()), state.factVersion >= 5);
             }
             epoch = epoch.withPagesLoaded(0).withLoadOwed(false);
             if (state.factVersion >= 3) {
@@ -91,6 +97,13 @@ final class RecoveryFacts {
             }
         }
         state.epoch = inANewTerm(epoch, epoch, mending.getLogTerm());
+    }
+
+    private static Epoch withOthersLoading(Epoch epoch, boolean are) {
+        return new Epoch(
+                epoch.number(),
+                epoch.termOffset(),
+                requireNonNull(epoch.pause()).toBuilder().setOthersLoading(are).build());
     }
 
     private static void liftAlarmIds(ShardState state, Epoch floors) {
