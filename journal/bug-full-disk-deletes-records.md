@@ -1,11 +1,15 @@
-# A full disk deletes records before their time
+# A full disk deleted records before their time
 
 **Found by.** A reading of the manual against the promises.
 
-**Showed.** A lone coordinator with a nearly full disk loses its oldest history and trends. A backup has neither.
+**Showed.** A lone coordinator with a nearly full disk lost its oldest history and trends. So did three whose disks filled together, as equal disks do. A backup has neither.
 
-**Cause.** It gives them up so that the log and the audit can still be written.
+**Cause.** Each gave them up so that the log and the audit could still be written, whoever else had them. Trends that could not be written were dropped too.
 
-**Fix.** None: it is open. Answers say that some are missing, and with several replicas they are copied back.
+**Fix.** A node gives up a building's records only after 10 s, and while half of its members are others that are heard, have no `disk-low` and are not copying. A failed write of trends stops the node before a snapshot replaces their log.
 
-**Tests.** `ProvenRecordsTest.aLoneMemberKeepsItsTrendsThroughAFullDisk`, which is expected to fail.
+**Cost.** Availability. Coordinators whose disks fill together stop when those are full, if nobody has answered `disk-low` and `disk-full`.
+
+**Not covered.** The others' heartbeats do not prove that they hold each file. If all of them have lost one, the last copy can go.
+
+**Tests.** `ProvenRecordsTest.aLoneMemberKeepsItsTrendsThroughAFullDisk` and `disksThatFillTogetherGiveUpNothing`.

@@ -36,6 +36,7 @@ final class DiskAlarms {
     private volatile Set<String> shortOfSpace = Set.of();
 
     private boolean isGivingUp;
+    private long fullSinceUs;
 
     private record Shortage(DiskUsage.Level level, Alarm alarm) {}
 
@@ -104,13 +105,30 @@ final class DiskAlarms {
         isGivingUp =
                 new DiskUsage(hostedGroups.self(), own.freeBytes() >> 20, own.totalBytes() >> 20).mustGiveUpRecords();
         if (isGivingUp && !was) {
+            fullSinceUs = hostedGroups.loop().nowUs();
             LOG.warn(
-                    "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends.",
+                    "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends, where other replicas have room to keep them.",
                     hostedGroups.self());
         }
-        if (isGivingUp) {
-            hostedGroups.groups().forEach(Group::giveUpSpace);
+        // The others may have filled in the same moment, and have to measure their disks first.
+        if (isGivingUp && hostedGroups.loop().nowUs() - fullSinceUs >= 2 * LOOK_EVERY_US) {
+            hostedGroups.groups().stream()
+                    .filter(group -> isKeptByOthers(group.name()))
+                    .forEach(Group::giveUpSpace);
         }
+    }
+
+    /** Equal disks fill together, and then none has a record to spare. */
+    private boolean isKeptByOthers(String group) {
+        List<String> members = hostedGroups.members(group);
+        long keepers = members.stream()
+                .filter(node -> !node.equals(hostedGroups.self()) && !shortOfSpace.contains(node))
+                .map(hostedGroups::heartbeat)
+                .filter(beat -> beat != null
+                        && beat.getDiskTotalMib() > 0
+                        && !beat.getCopyingList().contains(group))
+                .count();
+        return keepers > 0 && 2 * keepers >= members.size();
     }
 
     private @Nullable Shortage judge(DiskUsage usage, @Nullable Shortage before) {

@@ -57,6 +57,7 @@ final class GroupFactory {
         this.volumes = volumes;
         this.random = random;
         room = new TransactionRoom(resources.heapBytes());
+        volumes.unwritten().fitTo(resources.heapBytes());
         loop = hostedGroups.loop();
         loadByLoop = new long[resources.loops().size()];
     }
@@ -94,6 +95,7 @@ final class GroupFactory {
                                         disk,
                                         resources.background(),
                                         HISTORY_MIB,
+                                        volumes.unwritten(),
                                         error -> hostedGroups.contained(name, error)),
                                 new OtherHistories(name, own, shared.transport(), () -> historians(name)),
                                 own),

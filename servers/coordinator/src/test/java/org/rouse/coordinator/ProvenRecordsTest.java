@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
 import org.rouse.messages.proto.BackupPiece;
@@ -114,7 +113,6 @@ class ProvenRecordsTest {
     }
 
     @Test
-    @KnownBug(name = "full-disk-deletes-records", failsWith = "trends are missing")
     void aLoneMemberKeepsItsTrendsThroughAFullDisk() {
         TestOperator site = worked(1);
         SimulatedDisk disk = site.cluster.disk(1);
@@ -129,6 +127,26 @@ class ProvenRecordsTest {
                 .setTrend(TrendQuery.newBuilder().setName("b1/former.ppm"))
                 .build();
         assertThat(ask(site, trend).getNotFound()).contains("no trend").doesNotContain("missing");
+    }
+
+    @Test
+    void disksThatFillTogetherGiveUpNothing() {
+        TestOperator site = worked(3);
+        List<SimulatedDisk> disks = Stream.of(1, 2, 3).map(site.cluster::disk).toList();
+        List<List<String>> before = disks.stream()
+                .map(disk -> disk.list().stream()
+                        .filter(file -> file.matches("(history|trends)-.*"))
+                        .toList())
+                .toList();
+        disks.forEach(
+                disk -> disk.append(Disk.Lane.BULK, "other", List.of(ByteBuffer.allocate(40 << 20)), failure -> {}));
+        site.waitS(1);
+        disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + (900 << 10)));
+        site.waitS(120);
+
+        for (int node = 0; node < disks.size(); node++) {
+            assertThat(disks.get(node).list()).containsAll(before.get(node));
+        }
     }
 
     @Test

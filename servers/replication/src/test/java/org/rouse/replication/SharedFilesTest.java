@@ -89,6 +89,26 @@ class SharedFilesTest {
         assertThat(follower.fatals).singleElement().asString().contains(damaged + " has a corrupt record");
     }
 
+    @Test
+    void aLeaderThatMeetsDamageWhileItFeedsAnEmptyMemberStopsAndNamesTheFile() throws IOException {
+        Host leader = cluster.leader();
+        for (String file : leader.disk.list()) {
+            if (file.contains("shared")) {
+                byte[] bytes = leader.disk.read(file);
+                bytes[bytes.length / 2] ^= 1;
+                leader.disk.delete(Disk.Lane.BULK, file, failure -> {});
+                leader.disk.append(Disk.Lane.BULK, file, List.of(ByteBuffer.wrap(bytes)), failure -> {});
+            }
+        }
+        follower.kill();
+        follower.wipe();
+        follower.start();
+        cluster.run(10_000 * MS);
+
+        assertThat(leader.fatals).singleElement().asString().contains("has a corrupt record");
+        assertThat(follower.fatals).isEmpty();
+    }
+
     private int piecesToRejoin() {
         AtomicInteger pieces = new AtomicInteger();
         cluster.tap = message -> {

@@ -137,7 +137,6 @@ class SeededTrendsTest {
     }
 
     @Test
-    @KnownBug(name = "trends-under-a-clock-that-was-ahead", failsWith = "the trend once the clocks are right")
     void aReadingThatWasLoggedWhileTheClocksWereAheadStaysInItsTrend(@TempDir Path folder) throws IOException {
         Workshop shop = new Workshop(folder);
         long sinceUs = shop.clock.wallUs();

@@ -24,6 +24,7 @@ public final class AuditFormat implements VolumeFormat<AuditRecord> {
                     ByteString.unsignedLexicographicalComparator());
 
     private static final int BLOCK_BYTES = 64 << 10;
+    private static final int HEAP_FOR_A_BYTE = 4;
 
     @Override
     public String name() {
@@ -33,6 +34,11 @@ public final class AuditFormat implements VolumeFormat<AuditRecord> {
     @Override
     public boolean isIrreplaceable() {
         return true;
+    }
+
+    @Override
+    public int heapBytes(AuditRecord record) {
+        return HEAP_FOR_A_BYTE * record.getSerializedSize();
     }
 
     @Override

@@ -19,9 +19,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
+import org.rouse.coordinator.volumes.UnwrittenRecords;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
@@ -53,6 +55,7 @@ public final class DecisionHistory {
     private final String prefix;
     private final Loop loop;
     private final Disk disk;
+    private final UnwrittenRecords backlog;
     private final Executor background;
     /** A history up to this size is kept whatever its age. */
     private final long agelessBytes;
@@ -90,7 +93,14 @@ public final class DecisionHistory {
 
     /** {@code onError} is told, on the background's thread, of an internal error in searching a file. */
     public DecisionHistory(
-            String building, Loop loop, Disk disk, Executor background, int mostMib, Consumer<Throwable> onError) {
+            String building,
+            Loop loop,
+            Disk disk,
+            Executor background,
+            int mostMib,
+            UnwrittenRecords backlog,
+            Consumer<Throwable> onError) {
+        this.backlog = backlog;
         this.onError = onError;
         this.prefix = "history-" + HexFormat.of().toHexDigits(Hashes.of(building)) + "-";
         this.loop = loop;
@@ -180,6 +190,7 @@ public final class DecisionHistory {
         unwritten.clear();
         unwrittenBytes = 0;
         writing.add(packed.block);
+        backlog.add(heapBytes(packed.block));
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {
             append(packing.remove());
@@ -204,22 +215,31 @@ public final class DecisionHistory {
         fileBytes += packed.bytes().length;
         long first = file;
         files.computeIfPresent(first, (same, bytes) -> bytes + packed.bytes().length);
-        disk.append(
-                Disk.Lane.BULK,
-                name(file),
-                List.of(ByteBuffer.wrap(packed.bytes())),
-                failure -> loop.execute(() -> {
-                    writing.remove();
-                    if (failure != null) {
-                        LOG.warn(
-                                "{} decisions are missing from this node's history: {}",
-                                block.decisions().size(),
-                                failure.toString());
-                        fileBytes = FILE_BYTES;
-                        salvage(first);
-                        onGap.run();
-                    }
-                }));
+        disk.append(Disk.Lane.BULK, name(file), List.of(ByteBuffer.wrap(packed.bytes())), failure -> {
+            backlog.remove(heapBytes(block));
+            loop.execute(() -> appended(block, first, failure));
+        });
+    }
+
+    /** With room for its packed copy. */
+    private static long heapBytes(DecisionRun block) {
+        return 2
+                * block.decisions().stream()
+                        .mapToLong(EncodedDecision::sizeBytes)
+                        .sum();
+    }
+
+    private void appended(DecisionRun block, long first, @Nullable IOException failure) {
+        writing.remove();
+        if (failure != null) {
+            LOG.warn(
+                    "{} decisions are missing from this node's history: {}",
+                    block.decisions().size(),
+                    failure.toString());
+            fileBytes = FILE_BYTES;
+            salvage(first);
+            onGap.run();
+        }
     }
 
     /** Answers on the loop. */

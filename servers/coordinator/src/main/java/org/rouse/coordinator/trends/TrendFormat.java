@@ -25,6 +25,7 @@ import org.rouse.shard.recording.TrendSample;
 /** Trends in volumes: blocks of whole series in order of name, so that one point takes one block of each volume. */
 public final class TrendFormat implements VolumeFormat<TrendSample> {
     private static final int BLOCK_BYTES = 32 << 10;
+    private static final int HEAP_FOR_A_SAMPLE = 64;
 
     record Stored(String series, ByteString bytes) {
         List<TrendSample> samples() {
@@ -40,6 +41,11 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
     @Override
     public boolean isIrreplaceable() {
         return false;
+    }
+
+    @Override
+    public int heapBytes(TrendSample sample) {
+        return HEAP_FOR_A_SAMPLE + sample.text().length();
     }
 
     @Override

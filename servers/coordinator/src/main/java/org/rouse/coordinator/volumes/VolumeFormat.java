@@ -10,6 +10,9 @@ public interface VolumeFormat<T> {
     /** Whether a node stops rather than lose some. */
     boolean isIrreplaceable();
 
+    /** Roughly what the record takes until it is written. */
+    int heapBytes(T record);
+
     /** The records are in the order of the log. */
     List<VolumeBlock> encode(List<T> records);
 

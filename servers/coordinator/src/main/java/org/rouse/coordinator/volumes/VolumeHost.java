@@ -29,6 +29,7 @@ public final class VolumeHost {
     final Turns merges = new Turns(1);
 
     final Turns copies = new Turns(4);
+    private final UnwrittenRecords unwritten;
     private @Nullable Map<String, List<String>> filesByPrefix;
 
     /** Lets only so many tasks run at once, whatever the number of buildings. */
@@ -71,6 +72,11 @@ public final class VolumeHost {
         this.transport = transport;
         this.fatal = fatal;
         this.onError = onError;
+        unwritten = new UnwrittenRecords(fatal);
+    }
+
+    public UnwrittenRecords unwritten() {
+        return unwritten;
     }
 
     /** The files that a store has from earlier lives of this node. It asks once, before it writes. The first call blocks. */

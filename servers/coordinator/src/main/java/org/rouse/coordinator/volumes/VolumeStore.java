@@ -59,7 +59,7 @@ public final class VolumeStore<T> {
     private int starts;
     private volatile boolean isSearchSettled = true;
 
-    private record Batch<T>(VolumeOutline outline, List<T> records, List<Volume> expired) {}
+    private record Batch<T>(VolumeOutline outline, List<T> records, long heapBytes, List<Volume> expired) {}
 
     /** All that a store has at one moment, oldest first. */
     public record Contents<T>(List<Volume> volumes, List<T> unwritten, boolean whole) {}
@@ -289,7 +289,12 @@ public final class VolumeStore<T> {
         if (isWhole()) {
             outline.addWholeThrough(range.clone().clearAfter());
         }
-        Batch<T> batch = new Batch<>(outline.build(), waiting, expired);
+        Batch<T> batch = new Batch<>(
+                outline.build(),
+                waiting,
+                waiting.stream().mapToLong(format::heapBytes).sum(),
+                expired);
+        host.unwritten().add(batch.heapBytes);
         waiting = new ArrayList<>();
         settled = 0;
         range.setAfter(range.getLast());
@@ -315,7 +320,12 @@ public final class VolumeStore<T> {
                 });
             }
             for (Batch<T> batch = unencoded.peek(); batch != null; batch = unencoded.peek()) {
-                shelf.write(Volume.Draft.of(batch.outline.toBuilder(), format.encode(batch.records)), this::written);
+                long heapBytes = batch.heapBytes;
+                shelf.write(
+                        Volume.Draft.of(batch.outline.toBuilder(), format.encode(batch.records)), (volume, failure) -> {
+                            host.unwritten().remove(heapBytes);
+                            written(volume, failure);
+                        });
                 unencoded.remove();
             }
         }
@@ -323,19 +333,14 @@ public final class VolumeStore<T> {
 
     /** The node stops on the disk's own thread, before a snapshot can take the place of the log that still has the records. */
     private void written(Volume volume, @Nullable IOException failure) {
-        if (failure != null && format.isIrreplaceable()) {
+        if (failure != null) {
             host.fatal.accept("the " + format.name() + " cannot be written (" + failure.getMessage()
                     + "); free some space or replace the disk, then start this node again");
             return;
         }
         loop.execute(() -> {
-            Batch<T> batch = writing.remove();
-            if (failure == null) {
-                shelf.expire(batch.expired);
-                shelf.add(volume);
-            } else {
-                seekTheRest();
-            }
+            shelf.expire(writing.remove().expired);
+            shelf.add(volume);
         });
     }
 }

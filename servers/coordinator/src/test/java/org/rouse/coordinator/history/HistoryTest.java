@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.proto.HistoryBlock;
+import org.rouse.coordinator.volumes.UnwrittenRecords;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
@@ -139,7 +140,8 @@ class HistoryTest {
         };
         Disk through = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, faulty);
         List<Throwable> errors = new ArrayList<>();
-        DecisionHistory history = new DecisionHistory("b1", clock, through, clock::execute, 100, errors::add);
+        DecisionHistory history = new DecisionHistory(
+                "b1", clock, through, clock::execute, 100, new UnwrittenRecords(Assertions::fail), errors::add);
         add(history, 99_001, 100_000);
 
         int found = recall(history, Recall.newBuilder()).size();
@@ -149,7 +151,8 @@ class HistoryTest {
 
     @Test
     void whatIsWrittenBeforeASnapshotDoesNotWaitForTheThreadThatPacks() {
-        DecisionHistory history = new DecisionHistory("b1", clock, disk, neverRun -> {}, 100, Assertions::fail);
+        DecisionHistory history = new DecisionHistory(
+                "b1", clock, disk, neverRun -> {}, 100, new UnwrittenRecords(Assertions::fail), Assertions::fail);
         add(history, 1, 10_000);
         history.write();
         clock.advance(1_000_000);
@@ -225,7 +228,8 @@ class HistoryTest {
     @Test
     void decisionsOutlastAPowerCutThoughTheProcessEndedBeforeItHeardOfAFailedSync() {
         Loop dead = new VirtualClock(0);
-        DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100, Assertions::fail);
+        DecisionHistory history = new DecisionHistory(
+                "b1", dead, disk, neverRun -> {}, 100, new UnwrittenRecords(Assertions::fail), Assertions::fail);
         add(history, 1, 100);
         disk.failNextSync();
         history.write();
@@ -276,7 +280,8 @@ class HistoryTest {
     }
 
     private DecisionHistory open(int mostMib) {
-        return new DecisionHistory("b1", clock, disk, clock::execute, mostMib, Assertions::fail);
+        return new DecisionHistory(
+                "b1", clock, disk, clock::execute, mostMib, new UnwrittenRecords(Assertions::fail), Assertions::fail);
     }
 
     private void add(DecisionHistory history, long first, long last) {

@@ -6,6 +6,7 @@ import static org.rouse.shard.recording.TrendSample.TICK_US;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -67,6 +68,18 @@ class TrendStoreTest {
             }
         }
         assertThat(rows(0, tick + 1, 0)).isEqualTo(model);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void samplesThatWaitForASlowDiskStopTheNodeBeforeTheyFillItsHeap(boolean isSlow) {
+        lone.disk.setSyncUs(isSlow ? 3_600_000_000L : 500);
+        for (int batch = 0; batch < 40; batch++) {
+            lone.apply(Collections.nCopies(10_000, reading("b1/co2", batch, Value.of(batch))));
+            lone.snapshot();
+        }
+
+        assertThat(lone.stops).hasSize(isSlow ? 1 : 0).allMatch(why -> why.contains("the disk is so slow"));
     }
 
     @Test

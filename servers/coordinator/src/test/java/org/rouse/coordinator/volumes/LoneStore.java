@@ -41,6 +41,7 @@ public final class LoneStore<T> {
                 disk, clock::execute, new GuardedTransport(alone, node -> true), stops::add, (group, error) -> {
                     throw new AssertionError(error);
                 });
+        host.unwritten().fitTo(64 << 20);
         store = new VolumeStore<>("b1", format, clock, host, () -> List.of(alone.self()));
         store.startAt(0, 0, 0, () -> {});
         clock.advance(1);

@@ -9,6 +9,8 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
@@ -35,6 +37,38 @@ public record SiteTimes(ZoneId zone, Instant now) {
         Instant midnight = since.atZone(zone).truncatedTo(ChronoUnit.DAYS).toInstant();
         return midnight.plus(
                 every.multipliedBy(Duration.between(midnight, since).dividedBy(every)));
+    }
+
+    /** Intervals of one length. {@code until} is null for now. */
+    public record Intervals(Instant since, @Nullable Instant until, Duration every) {}
+
+    /** Whole days are counted by the calendar, so one in which summer time begins or ends has another length. */
+    public Duration lengthOfInterval(Instant start, Duration every) {
+        return isDays(every)
+                ? Duration.between(
+                        start, start.atZone(zone).plusDays(every.toDays()).toInstant())
+                : every;
+    }
+
+    /** Cuts a time wherever {@link #lengthOfInterval} changes. */
+    public List<Intervals> intervals(Instant since, @Nullable Instant until, Duration every) {
+        List<Intervals> runs = new ArrayList<>();
+        Instant end = until == null || until.isAfter(now) ? now : until;
+        Instant first = since;
+        for (Instant start = since;
+                isDays(every) && start.isBefore(end);
+                start = start.plus(lengthOfInterval(start, every))) {
+            if (!lengthOfInterval(start, every).equals(lengthOfInterval(first, every))) {
+                runs.add(new Intervals(first, start, lengthOfInterval(first, every)));
+                first = start;
+            }
+        }
+        runs.add(new Intervals(first, until, lengthOfInterval(first, every)));
+        return runs;
+    }
+
+    private static boolean isDays(Duration every) {
+        return every.toDays() > 0 && every.equals(Duration.ofDays(every.toDays()));
     }
 
     /** Null for null. It must be later than the start. */

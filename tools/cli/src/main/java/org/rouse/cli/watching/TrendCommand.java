@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
@@ -20,6 +22,7 @@ import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Trends;
 import org.rouse.site.WrittenDurations;
@@ -83,7 +86,7 @@ public final class TrendCommand implements Callable<Integer> {
         Instant from = times.startOfInterval(since, every);
         List<String> headings = every.isZero() ? OF_CHANGES : OF_INTERVALS;
         boolean streams = csv && !output.isJson();
-        client.records().trends(name, from, times.until(until, from), every, page -> {
+        read(client, times.intervals(from, times.until(until, from), every), page -> {
             incomplete |= page.incomplete();
             if (streams) {
                 print(page, headings, rows(page.series(), every, times));
@@ -110,6 +113,20 @@ public final class TrendCommand implements Callable<Integer> {
                     "This may not be all: the building's leader has yet to copy some of its trends, or they are lost. Ask again later.");
         }
         return incomplete ? Exit.FAILED : Exit.FINE;
+    }
+
+    /** A device that has left the site may be known in only some of the time. */
+    private void read(RouseClient client, List<SiteTimes.Intervals> runs, Predicate<Trends> reader) {
+        int unknown = 0;
+        for (SiteTimes.Intervals run : runs) {
+            try {
+                client.records().trends(name, run.since(), run.until(), run.every(), reader);
+            } catch (RejectedException rejected) {
+                if (rejected.status() != HttpURLConnection.HTTP_NOT_FOUND || ++unknown == runs.size()) {
+                    throw rejected;
+                }
+            }
+        }
     }
 
     private void print(Trends page, List<String> headings, List<List<String>> rows) {
@@ -162,7 +179,13 @@ public final class TrendCommand implements Callable<Integer> {
                                             : BigDecimal.valueOf(observedMs, 3).stripTrailingZeros())
                             .map(this::cell)
                             .forEach(cells::add);
-                    cells.add(isEvent || observedMs == every.toMillis() ? "" : row.value() == null ? "gap" : "partial");
+                    cells.add(
+                            isEvent
+                                            || observedMs
+                                                    == times.lengthOfInterval(at, every)
+                                                            .toMillis()
+                                    ? ""
+                                    : row.value() == null ? "gap" : "partial");
                 }
                 rows.add(Map.entry(at, cells));
             }
