@@ -105,7 +105,7 @@ class TrendClocksTest {
 
     /** Adds a reading and a command, and checks that all so far are shown once and in order. */
     private void work() {
-        long value = 500 + takenUs.size();
+        long value = 500L + takenUs.size();
         takenUs.put(Value.of(value), shop.clock.wallUs());
         shop.sample("b1/co2", "ppm", value);
         shop.commit("put b1/fan (\"speed\", " + value + ")");
