@@ -8,6 +8,6 @@
 
 **Fix.** The catalog finds the move in [one map of what rules become](succession-of-rules.md), asks the old home for the match, timer and rest, and writes them into the new home's plan. Keeping the old home was passed over: the rule would lock across sites, and a restore would choose another home than the backup's. A refusal was passed over, since a rule on the clock may always match.
 
-**Cost.** One more question to each building that loses a rule. The two shards do not install the edit at one moment, so the old home stops firing the rule when it is asked, for up to 10 s. Without that, a match that fell due meanwhile fired in both. It still can if the old home's leader changes in that moment, or takes longer to get the edit. A logged stop with no limit was passed over, since a lost edit would then silence a `safety` rule.
+**Cost.** One more question to each building that loses a rule. The two shards do not install the edit at one moment, so the old home stops firing the rule when it is asked. Without that, a match that fell due meanwhile [fired in both](bug-slow-move-fires-in-both-homes.md).
 
 **Tests.** `MovedRuleTest`.

@@ -6,8 +6,11 @@
 
 **Cause.** The old home stops the rule for 10 s, and only in its leader's memory. The new home starts without waiting for it to install the edit.
 
-**Fix.** None yet. A cut-off home cannot tell a lost edit from a logged one, so stopping for good could silence a `safety` rule. The new home should wait for the old one's word that it has installed the edit, and take the match from that.
+**Fix.** The old home logs the stop before it hands anything over, and asks the catalog each second whether the edit was lost. Having the new home wait for the old one's word was passed over: it has the same doubt, and needs the old home to keep matches of rules that it no longer runs.
 
-**Cost.** None.
+**What no fix can do.** In one run the old home's answer is lost as its line goes down, and the edit is refused. In another the answer arrives first, and the edit is in force. The old home hears the same in both, and must fire only in the first.
+So it waits, for 10 s with a `safety` rule and ten minutes with any other. Then it fires, and marks each firing `may_be_repeat`.
 
-**Tests.** `MovedRuleTest#aMatchThatFallsDueWhileTheOldHomeIsCutOffInTheMiddleOfTheEditFiresOnce`, which is expected to fail.
+**Cost.** `RenameNotice.leaving`, in cluster version 5, and one more log entry for each building that loses a rule.
+
+**Tests.** In `MovedRuleTest`, `aMatchThatFallsDueWhileTheOldHomeIsCutOffInTheMiddleOfTheEditFiresOnce`, `aMatchFiresOnceWhicheverCoordinatorDiesInTheMiddleOfTheEdit` and `aSafetyRuleThatMayHaveMovedFiresAndSaysSo`.

@@ -2,6 +2,9 @@ package org.rouse.coordinator;
 
 import java.util.List;
 import java.util.function.Supplier;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.Question;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -50,6 +53,25 @@ final class NodeShardHost implements ShardHost {
     @Override
     public SiteMap siteMap() {
         return hostedGroups.siteMap();
+    }
+
+    @Override
+    public void ifEditIsLost(long edit, BuildingPlan installed, Runnable task) {
+        hostedGroups.loop().execute(() -> {
+            CatalogRequest.Builder request = CatalogRequest.newBuilder().setId(hostedGroups.randomId());
+            request.getFateOfBuilder()
+                    .setEdit(edit)
+                    .setBuilding(installed.getBuilding())
+                    .setInstalled(installed.getVersion());
+            hostedGroups.call(
+                    Directories.CATALOG,
+                    Question.newBuilder().setCatalog(request).build(),
+                    result -> {
+                        if (result.getCatalog().getEditIsLost()) {
+                            task.run();
+                        }
+                    });
+        });
     }
 
     @Override

@@ -3,10 +3,14 @@ package org.rouse.coordinator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.site.SiteFiles;
 
 /** The rule runs in b1, and in b2 while that is kept at another site. */
@@ -79,7 +83,6 @@ class MovedRuleTest {
     }
 
     @Test
-    @KnownBug(name = "slow-move-fires-in-both-homes", failsWith = "firings of one match")
     void aMatchThatFallsDueWhileTheOldHomeIsCutOffInTheMiddleOfTheEditFiresOnce() {
         SiteFiles site = Sites.of(2, RULE.formatted("when for 20s", ALWAYS, 1));
         for (int cutMs = 50; cutMs <= 500; cutMs += 100) {
@@ -99,6 +102,61 @@ class MovedRuleTest {
                     .as("firings of one match, cut after %d ms", cutMs)
                     .isEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aMatchFiresOnceWhicheverCoordinatorDiesInTheMiddleOfTheEdit(int node) {
+        SiteFiles site = Sites.of(2, RULE.formatted("when for 8s", ALWAYS, 1));
+        for (int killMs = 50; killMs <= 650; killMs += 150) {
+            TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(Sites.of(2, ""), "b2,north,"));
+            operator.apply(1, Sites.kept(site, "b2,north,"));
+            operator.waitS(5);
+            operator.cluster.delayUs = (from, mailbox) -> NORTH.contains(from) ? 100_000 : 0;
+            var unused = operator.cluster.node(Math.min(node, 3)).apply(site, "ann", "a move");
+            operator.waitS(killMs / 1000.0);
+            operator.cluster.kill(node);
+            operator.waitS(30);
+
+            assertThat(operator.notes(node == 1 ? 2 : 1, "b1"))
+                    .as("killed after %d ms", killMs)
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aSafetyRuleThatMayHaveMovedFiresAndSaysSo() {
+        SiteFiles site = Sites.of(2, RULE.formatted("priority safety; when for 20s", ALWAYS, 1));
+        List<Decision> all = new ArrayList<>();
+        for (int cutMs = 50; cutMs <= 1_500; cutMs += 100) {
+            TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
+            List<Decision> decided = new ArrayList<>();
+            operator.cluster.onDecision(decided::add);
+            operator.waitS(5);
+            operator.cluster.delayUs = (from, mailbox) -> NORTH.contains(from) ? 100_000 : 0;
+            var unused = operator.cluster.node(1).apply(site, "ann", "a move");
+            operator.waitS(cutMs / 1000.0);
+            operator.cluster.linesDown.add("north");
+            operator.cluster.delayUs = (from, mailbox) -> 0;
+            operator.waitS(30);
+
+            List<Decision> commits = decided.stream()
+                    .filter(decision -> decision.getOutcome() == Outcome.COMMITTED
+                            && decision.getRule().equals("r"))
+                    .distinct()
+                    .toList();
+            // The new home can only try, while its line to b2 is down.
+            assertThat(decided)
+                    .as("cut after %d ms", cutMs)
+                    .extracting(Decision::getRule)
+                    .contains("r");
+            assertThat(commits)
+                    .as("cut after %d ms", cutMs)
+                    .filteredOn(commit -> !commit.getMayBeRepeat())
+                    .hasSizeLessThan(2);
+            all.addAll(commits);
+        }
+        assertThat(all).anyMatch(Decision::getMayBeRepeat);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
@@ -58,6 +60,7 @@ final class TestCluster {
     Class<? extends Throwable> expectedError = PlantedError.class;
 
     int containedErrors;
+    private Consumer<Decision> onDecision = decision -> {};
 
     /** It goes with each transaction, and so puts that in the audit. */
     String reason = "";
@@ -223,6 +226,11 @@ final class TestCluster {
                         resources,
                         new NodeListener() {
                             @Override
+                            public void decided(Decision decision) {
+                                onDecision.accept(decision);
+                            }
+
+                            @Override
                             public void contained(String group, Throwable error) {
                                 if (!expectedError.isInstance(error)) {
                                     NodeListener.super.contained(group, error);
@@ -250,6 +258,10 @@ final class TestCluster {
 
     private static final class PlantedError extends RuntimeException {
         private static final long serialVersionUID = 1;
+    }
+
+    void onDecision(Consumer<Decision> listener) {
+        onDecision = listener;
     }
 
     void kill(int number) {

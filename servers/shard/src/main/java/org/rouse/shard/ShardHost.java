@@ -52,6 +52,9 @@ public interface ShardHost {
         return SiteMap.FLAT;
     }
 
+    /** Asks the catalog once, and runs the task, on any thread, if the edit is over and has left the building its plan. Any thread may call. */
+    default void ifEditIsLost(long edit, BuildingPlan installed, Runnable task) {}
+
     default Release release() {
         return Release.CURRENT;
     }

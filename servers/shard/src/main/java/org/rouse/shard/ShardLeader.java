@@ -157,7 +157,7 @@ final class ShardLeader {
         release = host.release();
         planSwitch = new PlanSwitch(context, release, participant, this::followPlan);
         parcels = new ParcelReceiver(context, home, firings::arrived, planSwitch);
-        renameGuard = new RenameGuard(context, planSwitch);
+        renameGuard = new RenameGuard(context, host, planSwitch);
         handovers = new Handovers(context, peers, cells);
         reads = new Reads(context);
         explainer = new Explainer(context, participant, home, committedState.recent());
@@ -363,6 +363,7 @@ final class ShardLeader {
                     });
                 case RENAME_NOTICE -> {
                     renameGuard.notice(request.getRenameNotice(), reply);
+                    firings.stopLeaving();
                     firings.reviewAll();
                 }
                 case HAND_BACK -> new HandBacks(context, cells).request(request.getHandBack(), reply);
@@ -495,6 +496,7 @@ final class ShardLeader {
         deferrable("the work on a new epoch", recoveryHandler::tick);
         deferrable("the change to a new site", planSwitch::tick);
         deferrable("the handing over of devices", handovers::tick);
+        deferrable("the handing over of rules", () -> renameGuard.tick(firings::reviewLeaving));
         deferrable("the logging of waste", () -> context.batteryAdmission().tick(this::logBooks));
         vital("the keeping of time", context.log()::keepTime);
         deferrable("the indexing of bags", context.indexer()::poll);

@@ -134,6 +134,11 @@ final class CatalogLeader {
         switch (request.getKindCase()) {
             case APPLY -> editor.apply(request, result);
             case CHECK_SITE -> editor.check(request.getCheckSite(), result);
+            case FATE_OF ->
+                confirm(led -> result.accept(
+                        isSuccess(led)
+                                ? reply(CatalogReply.newBuilder().setEditIsLost(editor.isLost(request.getFateOf())))
+                                : led));
             case VERSIONS -> result.accept(versions(request.getWithDeparted()));
             case SOURCE -> source(request.getSource(), request.getWithPlans(), result);
             case ACTIONS ->

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.PlanChange;
 import org.rouse.coordinator.plans.PlannedRule;
@@ -18,7 +19,9 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.RuleProgress;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 
 /** Before a change of the site is logged, writes into its plans what their rules take over. A rule that changes its home is asked after in the old one. */
@@ -63,37 +66,47 @@ final class MatchCarrier {
         return versions;
     }
 
-    void collect(Runnable done) {
+    /** An old home first logs that it stops the rules, so what it then says of them is final. */
+    void collect(RenameNotice notice, Runnable done) {
         Map.Entry<String, Map<Long, PlannedRule>> home = unasked.pollFirstEntry();
         if (home == null) {
             done.run();
             return;
         }
-        Inspect.Builder view = Inspect.newBuilder()
-                .setView(Inspect.View.PROGRESS)
-                .addAllProgressOf(home.getValue().keySet());
-        host.call(
+        Map<Long, PlannedRule> heirs = home.getValue();
+        ShardRequest.Builder stop =
+                ShardRequest.newBuilder().setRenameNotice(notice.toBuilder().addAllLeaving(heirs.keySet()));
+        ShardRequest.Builder look = ShardRequest.newBuilder()
+                .setInspect(Inspect.newBuilder().setView(Inspect.View.PROGRESS).addAllProgressOf(heirs.keySet()));
+        ask(
                 home.getKey(),
-                Question.newBuilder()
-                        .setShard(ShardRequest.newBuilder().setInspect(view))
-                        .build(),
-                result -> {
-                    if (!result.getShard().hasInspection()) {
-                        refusal.accept(CatalogLeader.unanswered(
-                                host,
-                                home.getKey(),
-                                home.getKey() + " has no leader to hand over the matches of the rules that leave it"));
-                        return;
-                    }
-                    for (RuleProgress progress :
-                            result.getShard().getInspection().getProgress().getRulesList()) {
-                        PlannedRule heir = requireNonNull(home.getValue().get(progress.getRule()));
-                        inheritances
-                                .computeIfAbsent(heir.home(), any -> Inheritance.newBuilder())
-                                .addArrivals(progress.toBuilder().setRule(heir.id()));
-                    }
-                    collect(done);
-                });
+                stop,
+                ShardReply::hasExplanation,
+                stopped -> ask(home.getKey(), look, ShardReply::hasInspection, found -> {
+                    found.getInspection()
+                            .getProgress()
+                            .getRulesList()
+                            .forEach(progress -> carry(progress, requireNonNull(heirs.get(progress.getRule()))));
+                    collect(notice, done);
+                }));
+    }
+
+    private void carry(RuleProgress progress, PlannedRule heir) {
+        inheritances
+                .computeIfAbsent(heir.home(), any -> Inheritance.newBuilder())
+                .addArrivals(progress.toBuilder().setRule(heir.id()));
+    }
+
+    private void ask(
+            String home, ShardRequest.Builder request, Predicate<ShardReply> isAnswer, Consumer<ShardReply> then) {
+        host.call(home, Question.newBuilder().setShard(request).build(), result -> {
+            if (isAnswer.test(result.getShard())) {
+                then.accept(result.getShard());
+            } else {
+                refusal.accept(CatalogLeader.unanswered(
+                        host, home, home + " has no leader to hand over the matches of the rules that leave it"));
+            }
+        });
     }
 
     StoredPlan withInheritance(StoredPlan plan) {

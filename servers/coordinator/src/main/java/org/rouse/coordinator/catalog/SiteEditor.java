@@ -31,6 +31,7 @@ import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.EditOfABuilding;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteChange;
@@ -89,6 +90,14 @@ final class SiteEditor {
     /** Answers with whatever in the files, or among the disabled rules, stands in the way of this site. */
     void check(StoredSite site, Consumer<Result> answer) {
         enqueue(new Edit(0, site, EditWaivers.ALL, true, answer, loop.wallUs(), new ArrayList<>()));
+    }
+
+    /** Ask only once this leader has applied an entry of its own, so that no earlier one can still commit the edit. */
+    boolean isLost(EditOfABuilding asked) {
+        return queue.stream().noneMatch(edit -> edit.id == asked.getEdit())
+                && state.plans().stream()
+                        .noneMatch(plan -> plan.getBuilding().equals(asked.getBuilding())
+                                && plan.getVersion() > asked.getInstalled());
     }
 
     private void enqueue(Edit edit) {
@@ -184,7 +193,8 @@ final class SiteEditor {
                     .setEdit(edit.id)
                     .setVersion(draft.version)
                     .build();
-            DisableCarrier carrier = new DisableCarrier(host, moves, notice, () -> matches.collect(logging), refusal);
+            DisableCarrier carrier =
+                    new DisableCarrier(host, moves, notice, () -> matches.collect(notice, logging), refusal);
             Runnable carrying = () -> {
                 if (!hasAnotherBase(edit, draft.version)) {
                     edit.whenOver.add(carrier::conclude);

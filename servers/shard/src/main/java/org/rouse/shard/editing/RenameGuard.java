@@ -1,11 +1,16 @@
 package org.rouse.shard.editing;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.shard.ShardHost;
+import org.rouse.shard.firing.MovingRules;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 
@@ -18,10 +23,17 @@ import org.rouse.shard.proto.Fact;
 public final class RenameGuard {
     private static final long ABANDONED_AFTER_US = Duration.ofMinutes(10).toMillis() * 1_000;
 
-    private final LeaderContext context;
-    private final PlanSwitch planSwitch;
+    private static final long ASK_EVERY_US = 1_000_000;
 
-    public RenameGuard(LeaderContext context, PlanSwitch planSwitch) {
+    private final LeaderContext context;
+    private final ShardHost host;
+    private final PlanSwitch planSwitch;
+    private long askedUs = Long.MIN_VALUE / 2;
+
+    private final Set<Long> lost = ConcurrentHashMap.newKeySet();
+
+    public RenameGuard(LeaderContext context, ShardHost host, PlanSwitch planSwitch) {
+        this.host = host;
         this.context = context;
         this.planSwitch = planSwitch;
     }
@@ -31,10 +43,29 @@ public final class RenameGuard {
                 .setEdit(notice.getEdit())
                 .setVersion(notice.getVersion())
                 .addAllRules(notice.getRulesList())
+                .addAllLeaving(notice.getLeavingList())
                 .setInstalled(notice.getInstalled())
                 .setSinceSteadyUs(context.steadyUs())
                 .setUntilSteadyUs(context.steadyUs() + ABANDONED_AFTER_US));
         answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()), reply);
+    }
+
+    /** Asks after each edit for which a rule has stopped, and withdraws the notice of one that is lost. */
+    public void tick(Runnable review) {
+        List<RenameNotice> stops = MovingRules.notices(context);
+        context.ticker().briskIf(!stops.isEmpty());
+        if (stops.isEmpty() || context.steadyUs() - askedUs < ASK_EVERY_US) {
+            return;
+        }
+        askedUs = context.steadyUs();
+        for (RenameNotice stop : stops) {
+            if (lost.remove(stop.getEdit())) {
+                record(RenameNotice.newBuilder().setEdit(stop.getEdit()));
+            } else {
+                host.ifEditIsLost(stop.getEdit(), context.plan().source(), () -> lost.add(stop.getEdit()));
+            }
+        }
+        review.run();
     }
 
     /** Answers the order itself if it must be refused, and otherwise runs {@code obey}. */

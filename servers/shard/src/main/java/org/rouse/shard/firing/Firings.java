@@ -22,7 +22,6 @@ import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.RuleProgress;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
@@ -206,13 +205,13 @@ public final class Firings {
         review(trigger);
     }
 
-    /** Keeps the rule from firing until an edit has moved it, or has plainly been lost, and says how far it has come. */
-    public RuleProgress handOver(long rule) {
-        Trigger trigger = triggers.get(rule);
-        if (trigger != null) {
-            trigger.handOver(MovingRules.LONGEST_HANDOVER_US);
-        }
-        return MovingRules.progressOf(context, rule);
+    public void stopLeaving() {
+        triggers.values().forEach(Trigger::stopIfLeaving);
+    }
+
+    /** Reviews the rules that an edit has stopped, or had at the last call. */
+    public void reviewLeaving() {
+        triggers.values().stream().filter(Trigger::wasLeaving).forEach(this::review);
     }
 
     /** Some rules may no longer be disabled. */

@@ -1,7 +1,11 @@
 package org.rouse.shard.firing;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.RuleProgress;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
@@ -12,12 +16,38 @@ import org.rouse.shard.state.ShardState;
 
 /** Reads a rule's match, timer, rest and alarms in the home that it leaves, and logs them in its next. */
 public final class MovingRules {
-    /** An edit that is lost delays a firing by this much, and a slower one lets the old home fire again. */
-    static final long LONGEST_HANDOVER_US = 10_000_000;
+    /** A home that is cut off cannot tell a lost edit from one that is in force. After this, or when the notice runs out, a rule fires again, marked as a possible repeat. */
+    private static final long SAFETY_WAITS_US = 10_000_000;
 
     private MovingRules() {}
 
-    static RuleProgress progressOf(LeaderContext context, long rule) {
+    /** Those of the edits that take rules away, and that are neither installed nor known to be lost. */
+    public static List<RenameNotice> notices(LeaderContext context) {
+        List<RenameNotice> all = context.state().notes().renameNotices();
+        return all.isEmpty()
+                ? all
+                : all.stream()
+                        .filter(notice -> notice.getLeavingCount() > 0
+                                && notice.getVersion() > context.plan().source().getVersion())
+                        .toList();
+    }
+
+    static @Nullable RenameNotice noticeFor(LeaderContext context, long rule) {
+        for (RenameNotice notice : notices(context)) {
+            if (notice.getLeavingList().contains(rule)) {
+                return notice;
+            }
+        }
+        return null;
+    }
+
+    static long stopsUntilUs(RenameNotice notice, Rule rule) {
+        return rule.priority() == Priority.SAFETY
+                ? notice.getSinceSteadyUs() + SAFETY_WAITS_US
+                : notice.getUntilSteadyUs();
+    }
+
+    public static RuleProgress progressOf(LeaderContext context, long rule) {
         RuleProgress.Builder progress = RuleProgress.newBuilder().setRule(rule);
         Mark mark = context.state().mark(rule);
         if (mark != null) {

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.Verb;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
@@ -101,7 +102,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private Loop.@Nullable Timer enabling;
 
     private boolean retired;
-    private long handedOverUntilUs = Long.MIN_VALUE;
+    private boolean wasLeaving;
     private boolean awaitsARestore;
 
     Trigger(Firings firings, long id, Rule rule) {
@@ -247,11 +248,21 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         return ErrorSource.rule(rule.name(), id);
     }
 
-    /** Another shard is about to run the rule, and will not hear of any later firing here. */
-    final void handOver(long forUs) {
-        handedOverUntilUs = context.steadyUs() + forUs;
-        cancel("an edit is moving the rule to another building");
-        context.agenda().after(forUs, () -> firings.review(this));
+    final boolean wasLeaving() {
+        return wasLeaving;
+    }
+
+    /** Another shard may be running the rule by now, and would not hear of a firing here. */
+    private boolean stopsForAMove() {
+        RenameNotice notice = MovingRules.noticeFor(context, id);
+        wasLeaving = notice != null;
+        return notice != null && context.steadyUs() < MovingRules.stopsUntilUs(notice, rule);
+    }
+
+    final void stopIfLeaving() {
+        if (stopsForAMove()) {
+            cancel("an edit is moving the rule to another building");
+        }
     }
 
     final boolean isRetired() {
@@ -264,10 +275,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
             owed.watch(this::holdup);
             longWaits.note(owed);
         }
-        if (context.isPaused()
-                || context.steadyUs() < handedOverUntilUs
-                || inputs.awaitAJoin()
-                || firings.spans.coverAnyOf(watched)) {
+        if (context.isPaused() || stopsForAMove() || inputs.awaitAJoin() || firings.spans.coverAnyOf(watched)) {
             return false;
         }
         Disabled disabled = disabled();
@@ -371,6 +379,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         }
         cause.getDecisionBuilder().setRule(rule.name());
         repeats.stamp(cause);
+        if (wasLeaving) {
+            cause.getDecisionBuilder().setMayBeRepeat(true);
+        }
         cause.setContinuesAlarms(alarmCauses.mayContinue() && context.clusterVersion() >= AlarmKey.DETAILS_VERSION);
         return firings.home.begin(
                 new TransactionSpec(
@@ -479,6 +490,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         if (context.isPaused()) {
             return "its building was paused, and " + why;
         }
+        if (wasLeaving) {
+            return "an edit was moving it to another building, and " + why;
+        }
         return disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
     }
 
@@ -493,6 +507,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         }
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
+        }
+        if (stopsForAMove()) {
+            return "an edit is moving it to another building";
         }
         return firing != null ? firing.holdup() : "it is held back for firing or failing too often";
     }

@@ -33,6 +33,7 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Rule;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
+import org.rouse.shard.firing.MovingRules;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.PendingParts;
@@ -118,7 +119,7 @@ public final class Inspector {
                         .setBy(order.getBy()));
             case PROGRESS ->
                 request.getProgressOfList()
-                        .forEach(rule -> found.getProgressBuilder().addRules(firings.handOver(rule)));
+                        .forEach(rule -> found.getProgressBuilder().addRules(MovingRules.progressOf(context, rule)));
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()

@@ -120,6 +120,13 @@ public final class OperatorNotes {
     /** An edit that is installed ends the orders under the names that it took away. One that is refused ends those that it carried. */
     void note(RenameNotice notice) {
         long edit = notice.getEdit();
+        if (notice.getLeavingCount() > 0) {
+            renameNotices.values().removeIf(old -> old.getRulesCount() == 0 && old.getVersion() < notice.getVersion());
+            renameNotices.merge(edit, notice, (given, more) -> more.toBuilder()
+                    .addAllRules(given.getRulesList())
+                    .build());
+            return;
+        }
         if (notice.getRulesCount() > 0) {
             renameNotices
                     .values()
