@@ -122,7 +122,9 @@ public record RecoveryOrder(
         Action action = Reasons.given(
                 ActionLog.ordered(action(building, wallUs), orderId, clusterVersion), order.getWhy(), clusterVersion);
         Mending.Builder mending = Mending.newBuilder()
-                .setLiftsAlarmIds(order.hasLoad() || doubtsTheLog)
+                .setLiftsAlarmIds(order.hasLoad()
+                        || doubtsTheLog
+                        || order.getPause().getWhy().equals(FORCED))
                 .setLogTerm(logTerm)
                 .setSteadyUs(steadyUs);
         Fact.Builder next = resumesAtOnce
