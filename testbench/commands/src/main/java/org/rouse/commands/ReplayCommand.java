@@ -158,8 +158,12 @@ public final class ReplayCommand implements Callable<Integer> {
                         found.first() == null
                                 ? ""
                                 : found.editedValue() + " instead of " + found.wasValue() + " from "
-                                        + times.local(Instant.parse(found.first())) + "; apart for "
-                                        + Output.count((found.apartMs() + 999) / 1000, "second") + " in all"));
+                                        + times.local(Instant.parse(found.first()))
+                                        + (found.apartMs() == 0
+                                                ? ""
+                                                : "; apart for "
+                                                        + Output.count((found.apartMs() + 999) / 1000, "second")
+                                                        + " in all")));
         return Output.count(differences.size(), "difference") + ":\n" + rows
                 + (differences.size() > MOST_SHOWN ? "\n--json has the rest." : "");
     }

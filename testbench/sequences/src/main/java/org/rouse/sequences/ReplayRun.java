@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -49,6 +50,8 @@ public final class ReplayRun {
     private final Map<String, NavigableMap<Long, Value>> outputs = new TreeMap<>();
     private final Map<List<String>, Long> counts = new HashMap<>();
     private final Renaming renaming;
+    private final StoredChanges stored;
+    private final Map<String, Long> limitsPassedUs = new HashMap<>();
     private final List<String> unplayed = new ArrayList<>();
     private long commands;
 
@@ -76,7 +79,8 @@ public final class ReplayRun {
      * One way in which two runs differ.
      *
      * @param kind {@code output}, {@code rule}, {@code transaction} or {@code alarm}, whose moves, commits or raisings are counted
-     * @param first of an output: when it first stood at another value, with both values; and for how long it did in all
+     * @param first of an output: when it first stood at another value, with both values; and for how long it did in all. Of a
+     *     rule or limit alarm with equal counts: when it first stored something else, or at another time
      */
     public record Difference(
             String kind,
@@ -92,6 +96,7 @@ public final class ReplayRun {
     public ReplayRun(Site site, Renaming renaming, List<Input> inputs, Instant since, Instant until) {
         this.site = site;
         this.renaming = renaming;
+        stored = new StoredChanges(site, renaming);
         this.since = since.truncatedTo(ChronoUnit.SECONDS);
         endUs = ChronoUnit.MICROS.between(this.since, until);
         bench = new BenchSite(new SitePlans(site), Set.of(), this.since.atZone(site.timeZone()));
@@ -110,6 +115,7 @@ public final class ReplayRun {
                     && decision.hasRule()
                     && !List.of(Derivation.AUTHOR, Owners.TIME_IS_UP).contains(decision.getRule())) {
                 counts.merge(List.of("rule", renaming.rules.known(decision.getRule())), 1L, Long::sum);
+                stored.add(bench.clock.nowUs(), decision);
             }
         };
         Map<Boolean, List<Input>> isThereAtFirst = inputs.stream()
@@ -126,7 +132,13 @@ public final class ReplayRun {
         bench.alarms().stream()
                 .filter(alarm -> alarm.getId() != 0)
                 .forEach(alarm -> counts.merge(
-                        List.of("alarm", alarm.getKind() + " " + alarm.getSubject()), alarm.getCount(), Long::sum));
+                        List.of("alarm", renaming.knownAlarm(alarm.getKind(), alarm.getSubject())),
+                        alarm.getCount(),
+                        Long::sum));
+        bench.alarms().stream()
+                .filter(alarm -> alarm.getKind().equals("limit"))
+                .forEach(alarm -> limitsPassedUs.merge(
+                        renaming.knownAlarm(alarm.getKind(), alarm.getSubject()), alarm.getSinceUs(), Math::min));
     }
 
     /** A sentence for each transaction that committed in the cluster, and not here. */
@@ -161,6 +173,14 @@ public final class ReplayRun {
         }
         long was = counts.getOrDefault(key, 0L);
         long becomes = edited.counts.getOrDefault(key, 0L);
+        if (was == becomes && !key.get(0).equals("output")) {
+            Optional<StoredChanges.Pair> unlike = key.get(0).equals("rule")
+                    ? stored.firstDifference(name, edited.stored, SAME_MOMENT_US)
+                    : raisedApart(name, edited);
+            if (unlike.isPresent()) {
+                return describe(key, was, unlike.get());
+            }
+        }
         return firstUs == null
                 ? new Difference(key.get(0), name, was, becomes, null, null, null, 0)
                 : new Difference(
@@ -172,6 +192,36 @@ public final class ReplayRun {
                         valueAt(name, firstUs),
                         edited.valueAt(name, firstUs),
                         apartUs / 1000);
+    }
+
+    private Optional<StoredChanges.Pair> raisedApart(String alarm, ReplayRun edited) {
+        long startUs = ChronoUnit.MICROS.between(Instant.EPOCH, since);
+        long oursUs = limitsPassedUs.getOrDefault(alarm, startUs) - startUs;
+        long theirsUs = edited.limitsPassedUs.getOrDefault(alarm, startUs) - startUs;
+        return Math.abs(oursUs - theirsUs) > SAME_MOMENT_US
+                ? Optional.of(new StoredChanges.Pair(
+                        new StoredChanges.Commit(oursUs, "raised"), new StoredChanges.Commit(theirsUs, "raised")))
+                : Optional.empty();
+    }
+
+    private Difference describe(List<String> key, long count, StoredChanges.Pair pair) {
+        StoredChanges.Commit was = pair.inForce();
+        StoredChanges.Commit becomes = pair.edited();
+        long laterMs = (becomes.atUs() - was.atUs()) / 1000;
+        String shift = Math.abs(laterMs) * 1000 <= SAME_MOMENT_US
+                ? ""
+                : String.format(
+                        Locale.ROOT, " %.1f s %s", Math.abs(laterMs) / 1000.0, laterMs > 0 ? "later" : "sooner");
+        return new Difference(
+                key.get(0),
+                key.get(1),
+                count,
+                count,
+                since.plus(Math.min(was.atUs(), becomes.atUs()), ChronoUnit.MICROS)
+                        .toString(),
+                was.changes().isEmpty() ? "nothing stored" : was.changes(),
+                (becomes.changes().isEmpty() ? "nothing stored" : becomes.changes()) + shift,
+                0);
     }
 
     private String valueAt(String output, long atUs) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Derivation;
@@ -19,6 +18,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.StoreBag;
@@ -37,7 +37,7 @@ public record ReplayScope(Set<String> bags, Set<String> names) {
         Set<Actor> after = new LinkedHashSet<>();
         for (Actor actor : actors(edited)) {
             after.add(new Actor(
-                    ofRule(actor.name, renaming.rules::known),
+                    renaming.known(actor.name),
                     actor.meaning,
                     known(actor.bags, renaming),
                     known(actor.written, renaming)));
@@ -84,17 +84,11 @@ public record ReplayScope(Set<String> bags, Set<String> names) {
     public ReplayScope edited(Renaming renaming) {
         return new ReplayScope(
                 bags.stream().map(renaming.devices::edited).collect(Collectors.toSet()),
-                names.stream().map(name -> ofRule(name, renaming.rules::edited)).collect(Collectors.toSet()));
+                names.stream().map(renaming::edited).collect(Collectors.toSet()));
     }
 
     private static Set<String> known(Set<String> bags, Renaming renaming) {
-        return bags.stream()
-                .map(bag -> ofRule(renaming.devices.known(bag), renaming.rules::known))
-                .collect(Collectors.toSet());
-    }
-
-    private static String ofRule(String name, UnaryOperator<String> change) {
-        return name.startsWith("rule ") ? "rule " + change.apply(name.substring("rule ".length())) : name;
+        return bags.stream().map(renaming::known).collect(Collectors.toSet());
     }
 
     private static Set<Actor> actors(Site site) {
@@ -135,6 +129,9 @@ public record ReplayScope(Set<String> bags, Set<String> names) {
                         stores.containsKey(bag) ? stores.get(bag).derivation() : null;
                 if (derivation != null) {
                     meaning.add(derivation);
+                }
+                if (derivation instanceof WeeklySchedule) {
+                    meaning.add(site.timeZone());
                 }
                 if (derivation instanceof Aggregate aggregate) {
                     bags.addAll(aggregate.devices());

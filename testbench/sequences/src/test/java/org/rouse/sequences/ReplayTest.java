@@ -124,6 +124,68 @@ class ReplayTest {
         assertThat(runs.get(0).against(runs.get(1))).isEmpty();
     }
 
+    @Test
+    void aRenamedSensorKeepsItsLimitAlarm() {
+        assertThat(differences(
+                        limited("b/co2", "1m"),
+                        limited("b/air", "1m"),
+                        new Renaming(Map.of("b/co2", "b/air"), Map.of())))
+                .isEmpty();
+    }
+
+    @Test
+    void anAlarmThatComesLaterDiffers() {
+        String rule = "rule stale; when for 1m; rd b/co2 (\"ppm\", > 1000); do; alarm \"stale\"; end";
+
+        assertThat(differences(limited("b/co2", "1m"), limited("b/co2", "6m"), Renaming.NONE))
+                .containsExactly("raised 300.0 s later");
+        assertThat(differences(site(rule), site(rule.replace("1m", "6m")), Renaming.NONE))
+                .singleElement()
+                .asString()
+                .endsWith("300.0 s later");
+    }
+
+    @Test
+    void anotherTupleInAStoreBagDiffers() {
+        String rule = "bag b/orders\nrule order; when; rd b/co2 (\"ppm\", > 1000); do; put b/orders (7); end";
+
+        assertThat(differences(site(rule), site(rule.replace("7", "9")), Renaming.NONE))
+                .containsExactly("put b/orders (9)");
+        assertThat(differences(site(rule), site(rule.replace("1000", "900")), Renaming.NONE))
+                .isEmpty();
+    }
+
+    @Test
+    void aNewTimeZoneMovesASchedule() {
+        String rules =
+                "schedule b/hours holds \"mon-sun 08:00-18:00\"\nrule open; when; rd b/hours (true); do; put b/lamp (\"on\", 1); end";
+
+        assertThat(differences(
+                        site(rules),
+                        site(rules, text -> text, Map.of(SiteFiles.SETTINGS, "time_zone: Asia/Tokyo\n")),
+                        Renaming.NONE))
+                .contains("1");
+    }
+
+    /** What the edited site does instead, if the air turns stale after two minutes. */
+    private static List<String> differences(Site inForce, Site edited, Renaming renaming) {
+        List<ReplayRun> runs = runs(
+                inForce,
+                edited,
+                renaming,
+                List.of(new ReplayRun.Reported(START.plusSeconds(120), "b/co2", "ppm", Value.of(1_100))));
+        return runs.get(0).against(runs.get(1)).stream()
+                .map(found -> String.valueOf(found.editedValue()))
+                .toList();
+    }
+
+    private static Site limited(String sensor, String delay) {
+        return site(
+                "bag b/log",
+                text -> text.replace("b/co2", sensor),
+                Map.of(SiteFiles.ALARMS, "alarm,for,point,above,delay\nstale,b/co2,ppm,1000," + delay));
+    }
+
     private static ReplayRun.Input command(String lines) {
         return new ReplayRun.Commanded(START.plusSeconds(60), Priority.NORMAL, RuleText.parseLines(lines));
     }
@@ -154,6 +216,10 @@ class ReplayTest {
     }
 
     private static Site site(String rules, UnaryOperator<String> edit) {
+        return site(rules, edit, Map.of());
+    }
+
+    private static Site site(String rules, UnaryOperator<String> edit, Map<String, String> more) {
         Map<String, String> files = new HashMap<>(Map.of(
                 SiteFiles.GATEWAYS,
                 "gateway\nb/gw\n",
@@ -163,6 +229,7 @@ class ReplayTest {
                 "device,point,role,type,initial\nb/co2,ppm,sensor,number,400\nb/fan,speed,actuator,number,0\nb/lamp,on,actuator,number,0\n",
                 "rules/a.rules",
                 rules));
+        files.putAll(more);
         files.replaceAll((name, text) -> edit.apply(text));
         return SiteLoader.load(SiteFiles.of(files));
     }

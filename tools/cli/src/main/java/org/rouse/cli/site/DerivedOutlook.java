@@ -41,9 +41,12 @@ final class DerivedOutlook {
                 : before.bags().stream().filter(bag -> bag.derivation() != null).collect(Collectors.toSet());
         Map<String, @Nullable Derivation> earlier = new HashMap<>();
         old.forEach(bag -> earlier.put(bag.name(), bag.derivation()));
+        boolean movesClock = before != null && !before.timeZone().equals(site.timeZone());
         List<StoreBag> changed = site.bags().stream()
                 .filter(bag -> (bag.derivation() instanceof Aggregate || bag.derivation() instanceof Setting)
-                        && (!old.contains(bag) || hasOtherSensors(bag, formerName)))
+                        && (!old.contains(bag)
+                                || hasOtherSensors(bag, formerName)
+                                || (movesClock && bag.derivation() instanceof WeeklySchedule)))
                 .toList();
         Map<String, List<Tuple>> now = before == null
                 ? Map.of()

@@ -35,6 +35,7 @@ import org.rouse.rules.PiBlock;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.rules.matching.UsedValues;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -48,7 +49,7 @@ import org.rouse.tuples.Value;
  *
  * @param chargeUc what those firings are likely to cost, over all their devices
  * @param rules each rule that is new or changed, or reads a name that passes to another device, or a clock that moves to another zone;
- *     and each that a change of health sets off
+ *     and each that a change of health sets off, or that the edit frees
  */
 record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
     private static final double SECONDS_A_DAY = 86_400;
@@ -68,6 +69,8 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
      * @param mismatched the devices whose points would no longer be the site's
      * @param forebears the rules whose matches go to other rules, by the names of those
      * @param bereft the rules that lose their matches even if their texts stay
+     * @param comparesLets whether a rule's match outlasts a reading that leaves its {@code let} unchanged
+     * @param hasYetToFire tells that of a rule in force that matches
      */
     record Before(
             @Nullable Site site,
@@ -75,11 +78,17 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
             Set<String> disabled,
             Set<String> mismatched,
             Map<String, Rule> forebears,
-            Set<String> bereft) {
+            Set<String> bereft,
+            boolean comparesLets,
+            Predicate<String> hasYetToFire) {
         static final Before NOTHING = new Before(null, Map.of(), Set.of(), Set.of());
 
         Before(@Nullable Site site, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
-            this(site, renames, disabled, mismatched, Map.of(), Set.of());
+            this(site, renames, disabled, mismatched, Map.of(), Set.of(), false, rule -> false);
+        }
+
+        Before asking(Predicate<String> unfired) {
+            return new Before(site, renames, disabled, mismatched, forebears, bereft, comparesLets, unfired);
         }
 
         /** {@code orders} has the names that are disabled, by building. */
@@ -98,7 +107,14 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
             Map<String, String> renames = new HashMap<>(preview.renames());
             renames.putAll(carries ? preview.renamedBags() : Map.of());
             return new Before(
-                    site, renames, preview.disabledRules(orders), Set.copyOf(preview.otherPoints()), forebears, bereft);
+                    site,
+                    renames,
+                    preview.disabledRules(orders),
+                    Set.copyOf(preview.otherPoints()),
+                    forebears,
+                    bereft,
+                    carries,
+                    rule -> false);
         }
     }
 
@@ -124,13 +140,13 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                 DerivedOutlook.of(before.site, site, name -> formerNames.getOrDefault(name, name), when, reader);
         boolean movesClock = difference.timeZone() != null;
         HealthOutlook health = new HealthOutlook(site, difference, before);
-        Predicate<Rule> isTouched = rule -> names.contains(rule.name())
-                || watched(rule)
-                        .anyMatch(bag -> formerNames.containsKey(bag)
-                                || derived.containsKey(bag)
-                                || (movesClock && bag.equals(Names.CLOCK)));
+        Predicate<String> isAltered = bag ->
+                formerNames.containsKey(bag) || derived.containsKey(bag) || (movesClock && bag.equals(Names.CLOCK));
+        Predicate<Rule> isTouched =
+                rule -> names.contains(rule.name()) || watched(rule).anyMatch(isAltered);
+        FreedRules freed = new FreedRules(before.site, site, isAltered.or(health::mayChange));
         List<Rule> rules = site.rules().stream()
-                .filter(isTouched.or(rule -> watched(rule).anyMatch(health::mayChange)))
+                .filter(isTouched.or(freed::mayInclude).or(rule -> watched(rule).anyMatch(health::mayChange)))
                 .toList();
         Set<String> added = new HashSet<>(difference.devices().added());
         before.renames.keySet().stream()
@@ -154,14 +170,31 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
         after.replaceAll(health::after);
         Function<String, List<Tuple>> contents =
                 bag -> fresh.getOrDefault(bag, after.getOrDefault(formerNames.getOrDefault(bag, bag), List.of()));
+        Stream<String> unread = rules.stream()
+                .filter(rule -> match(rule, contents) != null)
+                .flatMap(rule -> rule.lines().stream())
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .filter(bag -> !fresh.containsKey(bag) && !bag.equals(Names.ALARMS))
+                .map(bag -> formerNames.getOrDefault(bag, bag))
+                .filter(bag -> before.site != null && !after.containsKey(bag));
+        readAll(unread, reader).forEach((bag, tuples) -> after.put(bag, health.after(bag, tuples)));
         List<Rule> acting = new ArrayList<>();
         List<Prospect> prospects = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, Value> match = match(rule, contents);
-            boolean isNew = match != null
-                    && !(keepsItsMatch.test(rule)
-                            && match.equals(match(forebear.apply(rule), bag -> now.getOrDefault(bag, List.of()))));
-            boolean acts = isNew && !rule.watchOnly() && !before.disabled.contains(rule.name());
+            Rule inForce = forebear.apply(rule);
+            Map<String, Value> standing =
+                    keepsItsMatch.test(rule) ? match(inForce, bag -> now.getOrDefault(bag, List.of())) : null;
+            boolean acts = match != null
+                    && !rule.watchOnly()
+                    && !before.disabled.contains(rule.name())
+                    && (standing == null
+                            || !givesTheSame(
+                                    rule, before.comparesLets ? site.letInputs(rule) : Set.of(), standing, match)
+                            || (freed.mayInclude(rule)
+                                    && FreedRules.canCommit(rule, contents)
+                                    && freed.waits(inForce, before.hasYetToFire)));
             if (acts) {
                 acting.add(rule);
             }
@@ -170,14 +203,6 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                 prospects.add(prospect(site, rule, fires));
             }
         }
-        Stream<String> unread = acting.stream()
-                .flatMap(rule -> rule.lines().stream())
-                .map(Line::bag)
-                .filter(Objects::nonNull)
-                .filter(bag -> !fresh.containsKey(bag) && !bag.equals(Names.ALARMS))
-                .map(bag -> formerNames.getOrDefault(bag, bag))
-                .filter(bag -> before.site != null && !after.containsKey(bag));
-        after.putAll(readAll(unread, reader));
         return new Forecast(
                 Math.round(PART_UC
                         * prospects.stream()
@@ -193,6 +218,14 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                                 bag -> holds.getOrDefault(formerNames.getOrDefault(bag, bag), List.of()))
                                 .stream())
                         .toList());
+    }
+
+    private static boolean givesTheSame(
+            Rule rule, Set<String> letInputs, Map<String, Value> one, Map<String, Value> other) {
+        return one.equals(other)
+                || (!rule.isLoop()
+                        && !letInputs.isEmpty()
+                        && new UsedValues(rule.runnable()).areSame(one, other, List.copyOf(letInputs)));
     }
 
     private static Stream<String> watched(Rule rule) {

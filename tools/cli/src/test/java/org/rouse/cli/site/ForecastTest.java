@@ -103,6 +103,80 @@ class ForecastTest {
         assertThat(firingOnHealth(fan("h/fan", "no", 99))).containsExactly("lost");
     }
 
+    @Test
+    void aScheduleIsJudgedByTheNewTimeZone() {
+        String rules =
+                "schedule h/hours holds \"mon-sun 08:00-18:00\"\nrule follow; when; rd h/hours (?on); do; put h/log (?on); end";
+
+        assertThat(firingOn(zoned("UTC", rules), zoned("Asia/Tokyo", rules), Value.of(false), false))
+                .containsExactly("follow");
+        assertThat(firingOn(zoned("UTC", rules), zoned("Europe/Paris", rules), Value.of(false), false))
+                .isEmpty();
+    }
+
+    @Test
+    void aNewSetpointFiresARuleOnlyIfItChangesTheLetThatItUses() {
+        String rules =
+                "setpoint h/sp holds 24 in 0..99 \"C\"\nrule cool; when; let ?hot = 26 > setpoint h/sp; do; put h/log (?hot); end";
+        Site before = zoned("UTC", rules);
+
+        assertThat(firingOn(before, zoned("UTC", rules.replace("24", "22")), Value.of(24), false))
+                .isEmpty();
+        assertThat(firingOn(before, zoned("UTC", rules.replace("24", "28")), Value.of(24), false))
+                .containsExactly("cool");
+    }
+
+    @Test
+    void aWaitingRuleFiresIfANewSetpointMeetsItsActions() {
+        String rules =
+                "setpoint h/sp holds 95 in 0..99 \"C\"\nrule drain; when; rd h/log (_); do; if 90 > setpoint h/sp; put h/log (1); end";
+        Site before = zoned("UTC", rules);
+
+        assertThat(firingOn(before, zoned("UTC", rules.replace("95", "60")), Value.of(95), true))
+                .containsExactly("drain");
+        assertThat(firingOn(before, zoned("UTC", rules.replace("95", "92")), Value.of(95), true))
+                .isEmpty();
+        assertThat(firingOn(before, zoned("UTC", rules.replace("95", "60")), Value.of(95), false))
+                .isEmpty();
+    }
+
+    @Test
+    void aWaitingRuleFiresIfItsInterlockGoes() {
+        String interlock = "never dry; h/pump (\"v\", > 0); h/valve (\"v\", < 1); end\n";
+
+        assertThat(firingOn(pump(interlock), pump(""), Value.of(1), true)).containsExactly("drain");
+        assertThat(firingOn(pump(interlock), pump(""), Value.of(1), false)).isEmpty();
+        assertThat(firingOn(pump(interlock), pump(interlock + "bag h/more"), Value.of(1), true))
+                .isEmpty();
+    }
+
+    private static Site pump(String more) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv", "gateway\nh/gw\n",
+                "devices.csv", "device,gateway,wake_period_s,on_demand\nh/pump,h/gw,5,yes\nh/valve,h/gw,5,yes\n",
+                "points.csv",
+                        "device,point,role,type,initial\nh/pump,v,actuator,number,0\nh/valve,v,actuator,number,0\n",
+                "rules/a.rules",
+                        "bag h/log\nrule drain; when; rd h/log (_); do; put h/pump (\"v\", 80); end\n" + more)));
+    }
+
+    /** Every store bag and setting holds the one value. */
+    private static List<String> firingOn(Site before, Site after, Value stored, boolean hasYetToFire) {
+        return Forecast.of(
+                        after,
+                        SiteDifference.of(before, after, List.of()),
+                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of(), 5)
+                                .asking(rule -> hasYetToFire),
+                        Instant.EPOCH,
+                        Map.of(),
+                        bag -> before.device(bag) == null ? List.of(Tuple.of(stored)) : List.of())
+                .rules()
+                .stream()
+                .filter(Forecast.Prospect::firesAtOnce)
+                .map(Forecast.Prospect::rule)
+                .toList();
+    }
+
     private static List<String> firingOnHealth(Site after) {
         Site before = fan("h/fan", "no", 100);
         SiteChangePreview preview = new SiteChangePreview(before, after, List.of());
