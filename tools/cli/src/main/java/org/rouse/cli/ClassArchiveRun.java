@@ -22,7 +22,7 @@ import org.rouse.cli.terminal.Exit;
 public final class ClassArchiveRun {
     private static final String ANSWER = """
             {"outcome": "committed", "ops": [{"op": "put", "tuple": ["a", 1.5]}], "parts": [{"state": "applied"}],
-             "entries": [{"tuple": [1]}], "site_version": 1, "cluster_version": 4, "coordinators": [{}],
+             "entries": [{"tuple": [1]}], "site_version": 1, "cluster_version": 5, "coordinators": [{}],
              "buildings": [{"name": "b", "leader": "a", "alarms": [{"kind": "k", "subject": "s", "text": "t"}]}],
              "decisions": [{"outcome": "committed", "decided": "2027-01-05T00:00:00Z", "ops": [{"op": "put"}]}],
              "items": [{"line": "l"}], "rows": [{"device": "d"}], "versions": [{"version": 1}, {"version": 2}],
