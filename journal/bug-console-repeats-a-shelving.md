@@ -10,4 +10,4 @@
 
 **Cost.** During an upgrade, a console that has moved on to a coordinator of 0.4.0 cannot shelve there. That coordinator's own console can.
 
-**Test.** `test_all_tries_of_a_shelving_bear_one_order_key_and_those_of_its_end_another` in `checks/demo/test_console_states.py`.
+**Test.** `test_all_tries_of_a_shelving_bear_one_order_key_and_those_of_its_end_another` in `checks/demo/test_console_states.py`, and the case `console-repeats-a-shelving`, by which an independent test of the console found it too.

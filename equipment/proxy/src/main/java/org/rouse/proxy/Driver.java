@@ -186,7 +186,10 @@ final class Driver {
         return plan.first(batch -> batch.refusal != null)
                 .map(batch -> "it refuses to be read: " + batch.refusal)
                 .or(() -> outputs.reports().first(Port.Control.FAULTY))
-                .or(() -> outputs.refusal().filter(why -> outputs.override().isEmpty()));
+                .or(() -> outputs.refusal()
+                        .or(() -> Optional.of("an interlock keeps it from being written its commands again")
+                                .filter(why -> lease.isWithheldForLong()))
+                        .filter(why -> outputs.override().isEmpty()));
     }
 
     private void changed(int point) {
@@ -287,7 +290,7 @@ final class Driver {
                         outputs::overtakes,
                         signals.readIn()),
                 new Reconciler.Permits(
-                        !signals.isLocal() && lease.isHeld() && outputs.diskPermitsLines(),
+                        !signals.isLocal() && lease.permitsLines() && outputs.diskPermitsLines(),
                         !signals.isLocal() && lease.permitsEndOfHold()),
                 nowUs);
     }
@@ -359,6 +362,10 @@ final class Driver {
             outputs.unwatched(batch.points);
         }
         boolean isAlone = outputs.saw(read, loop.nowUs(), request);
+        if (outputs.takeNewsOfLostCommands()) {
+            staleUpTo = Math.max(staleUpTo, request - 1);
+            lease.askAnew();
+        }
         if (batch.points.isEmpty()
                 || plan.guards().isEmpty()
                 || batch.points.stream().anyMatch(plan::isNeededToWrite)) {

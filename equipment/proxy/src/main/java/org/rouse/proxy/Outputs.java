@@ -56,6 +56,7 @@ final class Outputs {
 
     private final Set<Integer> unstored = new HashSet<>();
     private boolean outrunsTheDisk;
+    private boolean hasLostCommands;
     private @Nullable List<KnownOutput> known;
 
     /** One line of a part. If it {@code replacesATimedHold}, that hold is not written on the way, since it may run out unseen. */
@@ -316,6 +317,8 @@ final class Outputs {
                 Actuator.Seen seen = new Actuator.Seen(reading.getValue(), nowUs, request);
                 if (!seen.value().equals(lastReadings.put(reading.getKey(), seen.value()))) {
                     known = null;
+                    hasLostCommands |= at(reading.getKey()).stood() == null
+                            && at(reading.getKey()).state() instanceof Owed;
                 }
                 isExplained &= at(reading.getKey()).explains(point, seen);
                 change(reading.getKey(), output -> output.saw(point, seen));
@@ -326,6 +329,13 @@ final class Outputs {
                 && !reports.showForeignValues()
                 && !signals.isLocal()
                 && overrides().allMatch(each -> at(each).isNotKept());
+    }
+
+    /** Whether, since the last call, commands have been taken back, or a register that awaits one has been found elsewhere. */
+    boolean takeNewsOfLostCommands() {
+        boolean news = hasLostCommands;
+        hasLostCommands = false;
+        return news;
     }
 
     /** Nobody knows what these points have shown for a while. */
@@ -429,11 +439,16 @@ final class Outputs {
                             covered(point),
                             hasOtherWriter(point),
                             lastReadings.get(point),
-                            reports.standing(point))
+                            standing(point))
                             .stream())
                     .toList();
         }
         return known;
+    }
+
+    /** Under local control, a register that still has Rouse's command says nothing of where the output stands. */
+    private @Nullable Value standing(int point) {
+        return signals.isLocal() && !hasOtherWriter(point) ? Equipment.NOT_A_NUMBER : reports.standing(point);
     }
 
     private void sawSlots(int point, Port.OutputReport report) {
@@ -526,6 +541,7 @@ final class Outputs {
     }
 
     private void takeBack(List<Integer> points) {
+        hasLostCommands |= !points.isEmpty();
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
         putInLine(points);
     }

@@ -22,11 +22,20 @@ final class WriteLease {
     /** A shard logs nothing of a request until its cluster's version allows. */
     private static final long IDLE_REQUEST_US = 60_000_000;
 
+    /** The shard first has the other equipment of an interlock read, and that may have to be written too. */
+    private static final long USUAL_WAIT_US = 5_000_000;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final Loop loop;
     private final Consumer<GatewayItem.Builder> shard;
     private long untilUs = LONG_AGO;
+
+    /** A lease that was asked for before this time was granted on positions that no longer stand. */
+    private long movedUs = LONG_AGO;
+
+    private long grantAskedUs = LONG_AGO;
+    private long withheldSinceUs = Long.MAX_VALUE;
     private long renewUs = LONG_AGO;
     private long askedUs = LONG_AGO;
     private long surveyedUs = LONG_AGO;
@@ -45,7 +54,27 @@ final class WriteLease {
         askedUs = LONG_AGO;
     }
 
+    /** The registers have lost their commands, so the shard is to judge by their interlocks before any is written again. */
+    void askAnew() {
+        movedUs = loop.nowUs();
+        askedUs = LONG_AGO;
+    }
+
+    boolean permitsLines() {
+        return isHeld() && grantAskedUs >= movedUs;
+    }
+
+    boolean isWithheldForLong() {
+        return withheldSinceUs < loop.nowUs() - USUAL_WAIT_US;
+    }
+
     void granted(Lease lease) {
+        if (lease.getLastsMs() == 0) {
+            withheldSinceUs = Math.min(withheldSinceUs, loop.nowUs());
+            return;
+        }
+        withheldSinceUs = Long.MAX_VALUE;
+        grantAskedUs = Math.max(grantAskedUs, lease.getAskedUs());
         long lastsUs = lease.getLastsMs() * 1_000L;
         untilUs = Math.max(untilUs, lease.getAskedUs() + lastsUs);
         renewUs = untilUs - lastsUs / 2;
@@ -75,12 +104,13 @@ final class WriteLease {
      */
     void speak(int incarnation, Supplier<List<KnownOutput>> known, boolean mayWriteSoon, boolean isMidPart) {
         long nowUs = loop.nowUs();
+        withheldSinceUs = isMidPart ? withheldSinceUs : Long.MAX_VALUE;
         if (isMidPart && isHeld() && incarnation == toldIncarnation && nowUs - askedUs < ASK_AGAIN_US) {
             return;
         }
         List<KnownOutput> outputs = known.get();
         boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
-        boolean wanted = watchIsNew || (mayWriteSoon && nowUs >= renewUs);
+        boolean wanted = watchIsNew || (mayWriteSoon && (nowUs >= renewUs || !permitsLines()));
         boolean differs = !outputs.equals(told);
         boolean isNews =
                 incarnation != toldIncarnation || (differs && !steady(outputs).equals(steady(told)));

@@ -43,6 +43,9 @@ final class TransactionRoutes {
     private static final int MOST_SHOWN_CHARS = 20_000;
     private static final int PARSED_AT_ONCE_CHARS = 8 << 10;
 
+    /** Enough for the most lines on devices, so that no such {@code safety} answer waits for room. */
+    private static final int UNRESERVED_SAFETY_BYTES = 256 << 10;
+
     /** Long lines take turns here, so that they hold up no other request. {@link RequestRoom} bounds those that wait. */
     private static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true));
 
@@ -144,13 +147,22 @@ final class TransactionRoutes {
             requireSafety(token, building, parsed);
         }
         Buildings.all(coordinator);
-        coordinator.request(
-                building, ShardRequest.newBuilder().setSubmit(submit).build(), call.resume(reply -> {
-                    if (reply.hasAnswer()) {
-                        metrics.decidedAfter(System.nanoTime() - receivedNs);
-                    }
-                    answer(call, building, reply);
-                }));
+        ShardRequest.Builder request = ShardRequest.newBuilder()
+                .setSubmit(submit)
+                .setMostBytes(
+                        submit.getUrgency() == Urgency.SAFETY ? UNRESERVED_SAFETY_BYTES : ScatterGather.USUAL_BYTES);
+        coordinator.request(building, request.build(), call.resume(reply -> {
+            if (reply.hasAnswer() || reply.hasNeedsBytes()) {
+                metrics.decidedAfter(System.nanoTime() - receivedNs);
+            }
+            if (reply.hasNeedsBytes()) {
+                // A few lines may read large tuples. The key keeps their answer until there is room for it.
+                new ScatterGather(coordinator, call, List.of(building), request, reply.getNeedsBytes())
+                        .then(replies -> replies.values().forEach(large -> answer(call, building, large)));
+            } else {
+                answer(call, building, reply);
+            }
+        }));
     }
 
     /** A text, since a generated client sends an empty list for one that it was not given. */

@@ -54,6 +54,21 @@ class TransactionRoutesTest extends ApiFixture {
     }
 
     @Test
+    void aLargeAnswerStaysAtItsLeaderUntilThereIsRoomForIt() throws Exception {
+        var answer = send("operator", "POST", "/v1/transactions?key=large", "rd b1/log (_)");
+        Asked first = cluster.asked.take();
+        assertThat(first.request().getMostBytes()).isBetween(1, 100_000);
+
+        first.answer(ShardReply.newBuilder().setNeedsBytes(1_000_000));
+        Asked second = cluster.asked.take();
+        second.decide(Outcome.COMMITTED);
+
+        assertThat(second.request())
+                .isEqualTo(first.request().toBuilder().setMostBytes(1_000_000).build());
+        assertThat(answer.get().body()).contains("committed");
+    }
+
+    @Test
     void aSetpointKeepsAllItsDigitsOrIsRefused() throws Exception {
         String order = "{\"key\": \"k\", \"name\": \"b1/share\", \"why\": \"w\", \"value\": %s}";
         var unused = send("operator", "POST", "/v1/settings", order.formatted("0.333333333333333333"));

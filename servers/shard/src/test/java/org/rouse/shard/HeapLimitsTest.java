@@ -82,6 +82,35 @@ class HeapLimitsTest {
     }
 
     @Test
+    void largeAnswersHoldBackNewKeysEvenBeforeTheyAreCommitted() {
+        run("put a/store " + LARGE, Urgency.NORMAL);
+        List<List<ShardReply>> replies = IntStream.range(0, 30)
+                .mapToObj(together -> campus.submit("rd a/store (_)\n".repeat(250)))
+                .toList();
+        campus.pass(500);
+
+        assertThat(replies.stream().filter(reply -> reply.get(0).hasAnswer()).count())
+                .isBetween(1L, 5L);
+        assertThat(run("put a/store (1)", Urgency.NORMAL).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void largeAnswersThatWaitedTogetherDoNotAllCommit() {
+        share(new HeapLimits(Long.MAX_VALUE, ample, small, ample, ample));
+        run("put a/store " + LARGE, Urgency.NORMAL);
+        List<List<ShardReply>> replies = IntStream.range(0, 60)
+                .mapToObj(together -> campus.submit("rd a/store (_)\n".repeat(250) + "rd b/count (\"n\", 0)"))
+                .toList();
+        campus.pass(2_000);
+
+        assertThat(replies.stream()
+                        .filter(reply -> TestCampus.decision(reply).getOutcome() == COMMITTED)
+                        .count())
+                .isBetween(10L, 35L);
+        assertThat(run("put a/store (1)", Urgency.SAFETY).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
     void aWatcherIsToldOfLargeOutcomesThatCouldNotBeKept() {
         share(new HeapLimits(Long.MAX_VALUE, ample, ample, small, ample));
         for (int count = 0; count < 40; count++) {

@@ -79,7 +79,11 @@ record ObjectReading(
         Optional<OutputReport> flagged = flagged();
         if (flagged.isPresent()) {
             return new OutputReport(
-                    present, flagged.get().control(), flagged.get().why(), ReadbackCheck.ABOVE_ALL, slots);
+                    hidesItsOutput() ? Equipment.NOT_A_NUMBER : present,
+                    flagged.get().control(),
+                    flagged.get().why(),
+                    ReadbackCheck.ABOVE_ALL,
+                    slots);
         }
         Optional<Integer> own = ownSlot();
         SortedMap<Integer, Tag> above =
@@ -100,6 +104,15 @@ record ObjectReading(
                         "is held at " + present + " by slot " + above.firstKey() + " of " + object.id(),
                         rank,
                         slots);
+    }
+
+    /** Either flag parts the present value from the output. Some controllers show a hand switch there all the same, in place of the command. */
+    private boolean hidesItsOutput() {
+        return flags.hasBit(PropertyRef.OUT_OF_SERVICE_FLAG)
+                || (flags.hasBit(PropertyRef.OVERRIDDEN_FLAG)
+                        && (filled.isEmpty()
+                                || object.decode(requireNonNull(filled.get(filled.firstKey())))
+                                        .equals(Optional.of(present))));
     }
 
     private Value contentOf(int slot) {

@@ -93,7 +93,14 @@ const shelve = ({building, id, subject}) => ask({
 const unshelve = ({building, id, subject}) => order({title: `Unshelve ${subject}`},
   (isWanted, orderKey) => post('alarms/unshelve', {building, id}, orderKey));
 
-const alarmButton = (label, alarm, press) => alarm.id && mayOperate(placeOf(alarm))
+/** An alarm whose subject has no zone belongs to the zones that its text names. */
+function mayAcknowledge(alarm) {
+  const named = alarm.text.split(/[^\p{L}\p{M}\p{Nd}_./-]/u).map(word => word.replace(/[./]+$/, '')).filter(word => word.startsWith(`${alarm.building}/`));
+  return mayOperate(placeOf(alarm))
+    || (placeOf(alarm) === alarm.building && named.length > 0 && named.every(mayOperate) && !alarm.text.includes('(out of scope)'));
+}
+
+const alarmButton = (label, alarm, press, isAllowed = mayOperate(placeOf(alarm))) => alarm.id && isAllowed
   && button(label, alarm.subject, () => press(alarm), {'data-building': alarm.building, 'data-id': alarm.id});
 const spent = label => tag('button', {'aria-disabled': true}, label);
 
@@ -105,7 +112,7 @@ function buttons(alarm, {buildings}) {
       : home?.alarms.some(({id, shelved}) => id === alarm.id && shelved) ? 'Shelved' : 'Gone';
     return alarm.id ? spent(fate) : fate;
   }
-  return [alarm.acknowledged ? spent('Acknowledged') : alarmButton('Acknowledge', alarm, acknowledge), alarmButton('Shelve', alarm, shelve)];
+  return [alarm.acknowledged ? spent('Acknowledged') : alarmButton('Acknowledge', alarm, acknowledge, mayAcknowledge(alarm)), alarmButton('Shelve', alarm, shelve)];
 }
 
 function shelf(cluster, fits) {

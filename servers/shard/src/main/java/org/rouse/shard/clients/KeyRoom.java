@@ -18,6 +18,13 @@ final class KeyRoom {
     private static final long MOST_CRAMPED_BYTES = 256L << 20;
 
     private static final long MOST_SAFETY_BYTES = 16L << 20;
+
+    /** A few lines may read large tuples, and the key book counts their answer only once it is committed. */
+    private static final long MOST_UNCOMMITTED_BYTES = 4L << 20;
+
+    /** By this much the transactions that were admitted together may overfill the room, before the rest are aborted. */
+    private static final long MOST_EXCESS_BYTES = 16L << 20;
+
     private static final int PARTS_OF_A_SHARE = 8;
 
     private final LeaderContext context;
@@ -27,6 +34,7 @@ final class KeyRoom {
     private final ArrayDeque<Kept> safety = new ArrayDeque<>();
 
     private long safetyBytes;
+    private long uncommittedBytes;
 
     private record Kept(long steadyUs, int bytes) {}
 
@@ -38,10 +46,9 @@ final class KeyRoom {
 
     boolean admits(Urgency urgency) {
         HeapQuota answers = context.heapLimits().answers();
-        // Large answers come faster than a busy follower writes them out, so they count as if they stayed in the heap.
-        long heapBytes = Math.max(keys.heapBytes(), keys.outsizeBytes());
         if (keys.bytes() < mostBytes()
-                && answers.permits(context.building(), heapBytes)
+                && answers.permits(context.building(), heapBytes())
+                && uncommittedBytes < MOST_UNCOMMITTED_BYTES
                 && context.log().hasRoom()) {
             return true;
         }
@@ -50,12 +57,29 @@ final class KeyRoom {
                 && safetyBytes < Math.min(MOST_SAFETY_BYTES, answers.equalPartBytes() / PARTS_OF_A_SHARE);
     }
 
+    /** Whether a transaction that has been admitted, and may have waited among thousands, must not commit after all. */
+    boolean isOverfullFor(Urgency urgency) {
+        return urgency != Urgency.SAFETY
+                && (uncommittedBytes >= MOST_EXCESS_BYTES
+                        || !context.heapLimits()
+                                .answers()
+                                .permits(context.building(), heapBytes() - MOST_EXCESS_BYTES));
+    }
+
     void decided(Urgency urgency, Decision decision) {
+        int bytes = decision.getSerializedSize();
+        uncommittedBytes += bytes;
+        context.log().afterCommit(() -> uncommittedBytes -= bytes);
         if (urgency == Urgency.SAFETY) {
             forgetOld();
-            safety.add(new Kept(context.steadyUs(), decision.getSerializedSize()));
-            safetyBytes += decision.getSerializedSize();
+            safety.add(new Kept(context.steadyUs(), bytes));
+            safetyBytes += bytes;
         }
+    }
+
+    /** Large answers come faster than a busy follower writes them out, so they count as if they stayed in the heap. */
+    private long heapBytes() {
+        return Math.max(keys.heapBytes(), keys.outsizeBytes());
     }
 
     private long mostBytes() {

@@ -366,6 +366,10 @@ public final class Submissions {
             if (warrant.getExpiresMs() != 0 && context.loop().wallUs() / 1000 >= warrant.getExpiresMs()) {
                 return "its token expired";
             }
+            if (room.isOverfullFor(submit.getUrgency())) {
+                return "there is no room for its answer in " + context.building()
+                        + "; send it again later, under a new key";
+            }
             return revocations.isVoid(warrant) ? "its token was revoked" : changeSinceShown();
         }
 

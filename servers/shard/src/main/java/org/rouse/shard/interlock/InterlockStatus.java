@@ -108,7 +108,7 @@ public final class InterlockStatus {
         return output;
     }
 
-    private PlayedOutput output(String device, Interlock.Term term) {
+    PlayedOutput output(String device, Interlock.Term term) {
         return new PlayedOutput(device, term, outlook(device, term));
     }
 

@@ -55,6 +55,7 @@ public record OutputOutlook(
         HOLD_UNCONFIRMED("it has not been heard since its timed hold ran out", true),
         NOT_JOINED("it has yet to join", true),
         EQUIPMENT("the equipment shows that", true),
+        FAULT("it is faulty, and does not show where it stands", true),
         OVERRIDE("it is in manual override", false);
 
         final String words;
@@ -128,6 +129,8 @@ public record OutputOutlook(
             lingering.put(seen, isOverridden ? Doubt.OVERRIDE : Doubt.EQUIPMENT);
         } else if (isOverridden) {
             unknown = Doubt.OVERRIDE;
+        } else if (WiredSpecs.isWired(spec) && device.condition() == Fitness.FAULT) {
+            unknown = Doubt.FAULT;
         }
         return new OutputOutlook(
                 PriorityLayers.of(base, kept),

@@ -1,10 +1,14 @@
 package org.rouse.shard.participant;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
@@ -13,9 +17,11 @@ import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.interlock.RewriteOrder;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Leased;
+import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 
 /**
@@ -40,6 +46,12 @@ public final class Leases implements Cells.Listener {
     private final LeaderContext context;
     private final Cells cells;
     private final Cells.Listener next;
+
+    /** By device, the request that waits for other equipment, as {@link RewriteOrder} says. */
+    private final Map<String, Request> withheld = new TreeMap<>();
+
+    /** It was {@code askedUs} on the gateway's clock. */
+    private record Request(long askedUs, long cameUs, Set<String> readSince) {}
 
     public Leases(LeaderContext context, Cells cells, Cells.Listener next) {
         this.context = context;
@@ -66,6 +78,7 @@ public final class Leases implements Cells.Listener {
 
     @Override
     public void sessionOpened(DeviceSpec device) {
+        withheld.remove(device.getName());
         next.sessionOpened(device);
     }
 
@@ -78,6 +91,11 @@ public final class Leases implements Cells.Listener {
             next.heard(device, item);
         } else if (WiredSpecs.isWired(device)) {
             requested(device, item.getIncarnation(), item.getLeaseRequest());
+        }
+        if (!withheld.isEmpty()
+                && item.hasReachableMs()
+                && context.plan().interlocks().names(device.getName())) {
+            wasRead(device);
         }
     }
 
@@ -116,12 +134,52 @@ public final class Leases implements Cells.Listener {
             context.trace().changed(device.getName());
         }
         if (context.steadyUs() >= leased.getFromSteadyUs()) {
-            Lease.Builder lease =
-                    Lease.newBuilder().setAskedUs(request.getAskedUs()).setLastsMs(LASTS_MS);
-            context.log()
-                    .afterBarrier(
-                            () -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
+            Request earlier = withheld.remove(device.getName());
+            Request asked = new Request(request.getAskedUs(), context.steadyUs(), new HashSet<>());
+            Set<String> awaited = new RewriteOrder(context).awaitedBy(device.getName(), any -> false);
+            answer(device, asked, awaited.isEmpty() ? LASTS_MS : 0);
+            if (!awaited.isEmpty()) {
+                withheld.put(device.getName(), earlier == null || isStale(earlier) ? asked : earlier);
+                awaited.forEach(this::readAnew);
+            }
         }
+    }
+
+    /** Silent equipment tells of its return by itself. */
+    private void readAnew(String name) {
+        DeviceSpec device = context.plan().devices().get(name);
+        if (device != null && WiredSpecs.isWired(device) && ActuatorPositions.areCurrent(context.state(), device)) {
+            cells.send(
+                    device, ShardItem.newBuilder().setProbe(Effort.newBuilder().setWidth(1)));
+        }
+    }
+
+    private void wasRead(DeviceSpec read) {
+        new TreeMap<>(withheld).forEach((name, request) -> {
+            DeviceSpec device = context.plan().devices().get(name);
+            request.readSince.add(read.getName());
+            if (device == null
+                    || isStale(request)
+                    || !context.state().device(name).leased().getGateway().equals(device.getCell())) {
+                withheld.remove(name);
+            } else if (new RewriteOrder(context)
+                    .awaitedBy(name, request.readSince::contains)
+                    .isEmpty()) {
+                withheld.remove(name);
+                answer(device, request, LASTS_MS);
+            }
+        });
+    }
+
+    private boolean isStale(Request request) {
+        return context.steadyUs() - request.cameUs > (LASTS_MS - LAST_WRITE_MS) * 1_000L;
+    }
+
+    /** A lease of no length tells the gateway that an interlock withholds it. */
+    private void answer(DeviceSpec device, Request request, int lastsMs) {
+        Lease.Builder lease = Lease.newBuilder().setAskedUs(request.askedUs).setLastsMs(lastsMs);
+        context.log()
+                .afterBarrier(() -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
     }
 
     /** Copies, since a parsed message also carries any fields that this release does not know. */
