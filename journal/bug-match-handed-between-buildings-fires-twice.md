@@ -39,6 +39,6 @@ The home now logs the date with what it owes that building, so every repeat and 
 
 **Cost.** A `CommitOrigin` in the log for each far share that writes a bag which is watched across buildings, at cluster version 5. At first every far share had one, which ordinary commits do not need.
 
-**What is left.** A share whose building has had all its coordinators down since the decision counts from when it hears, since its steady clock has missed that time.
+If the share's building has been down since, the date comes out too early, as do those of its feeds. It still orders a rule's steps, but does not date a `safety` command.
 
 **Tests.** `HalfShownTest`, `PeerClockTest`.

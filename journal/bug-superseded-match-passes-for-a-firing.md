@@ -1,11 +1,13 @@
 # A rule's first firing is marked as a possible repeat
 
-**Open.**
-
 **Found by.** `honest-doubt`, in `rouse soak --plant --from 995`. The check was first changed to accept it, and a second reader had that undone.
 
 **Shows.** A rule that has never committed fires with `may_be_repeat`, after an earlier match of it was superseded.
 
-**Cause.** Not traced. By reading, a superseded match is marked like one that has fired.
+**Cause.** A superseded match is marked like one that has fired. Its leader remembered the difference, but only in memory. Seeds 83000136 and 83001189 have a failover before the next match.
 
-**Test.** None shows it. The seed has stopped failing with no known fix, and is kept as `OpenSeedsTest.aRulesFirstFiringIsNoRepeat`. A directed test is still needed.
+**Fix.** The mark says that its match was superseded, and when that began. A match that may be the same one is then as old as it, under any leader, and repeats no commit.
+
+**Cost.** One field in the log, at cluster version 5.
+
+**Test.** `MisjudgedRecordsTest.aNewLeaderDoesNotTakeASupersededMatchForACommitThatTheNextMayRepeat`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,18 +214,30 @@ class HalfShownTest {
 
     @Test
     void aMatchHandedOverByACommitWhoseFirstWordIsLostIsOneMatch() {
-        assertThat(handedBack(false).outcomes("dose")).containsExactly(COMMITTED);
-        assertThat(handedBack(true).outcomes("dose")).as("after a lost word").containsExactly(COMMITTED);
+        assertThat(handedBack(false, campus -> {}).outcomes("dose")).containsExactly(COMMITTED);
+        assertThat(handedBack(true, campus -> {}).outcomes("dose"))
+                .as("after a lost word")
+                .containsExactly(COMMITTED);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
     void aMatchHandedOverByACommitWhoseWordIsLostInAFailoverIsOneMatch(String building) {
-        assertThat(handedBack(true, building).outcomes("dose")).containsExactly(COMMITTED);
+        assertThat(handedBack(true, campus -> campus.log(building).electAFollower())
+                        .outcomes("dose"))
+                .containsExactly(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aMatchHandedOverByACommitWhoseWordIsLostInAnOutageIsOneMatch(String building) {
+        assertThat(handedBack(true, campus -> campus.log(building).goDownFor(5_000))
+                        .outcomes("dose"))
+                .containsExactly(COMMITTED);
     }
 
     /** Building b decides to put the flag in a, and then takes its own. */
-    private static TestCampus handedBack(boolean losesTheWord, String... failingOver) {
+    private static TestCampus handedBack(boolean losesTheWord, Consumer<TestCampus> meanwhile) {
         TestCampus campus = started(EITHER);
         commit(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
         int before = campus.decisions.size();
@@ -236,10 +249,8 @@ class HalfShownTest {
             campus.deaf.add("a");
         }
         campus.pass(20);
-        for (String building : failingOver) {
-            campus.log(building).electAFollower();
-            campus.pass(20);
-        }
+        meanwhile.accept(campus);
+        campus.pass(20);
         campus.deaf.clear();
         commitInTurn(campus, "get b/store (\"t\")");
         campus.pass(6_000);

@@ -507,14 +507,16 @@ final class RetransmitTimer {
 
     /**
      * Rare reports may leave a restless point behind by a frame's worth, but no other point, vote or {@code safety} rule may queue
-     * behind that. A full frame gets no cheaper by waiting, and the backlog would overflow.
+     * behind that. A full frame gets no cheaper by waiting, and the backlog would overflow. Only chatter, which would empty the battery, is left to.
      */
     private boolean savesOnReports() {
         Backlog backlog = memory.backlog();
         return energyAccount.samplesCostTooMuch()
                 && !briefing.isUrgent()
                 && (backlog.newest() - backlog.logged() <= QUIET_SAMPLES
-                        || (backlog.isOfOnePoint() && !hasLocks() && newestReportable() == backlog.newest()));
+                        || (backlog.isOfOnePoint()
+                                && !hasLocks()
+                                && (newestReportable() == backlog.newest() || backlog.chatters())));
     }
 
     private boolean isCallable() {

@@ -2,6 +2,7 @@ package org.rouse.device.memory;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
@@ -14,6 +15,9 @@ public final class Backlog {
     private static final int OVERHEAD_BYTES = 6;
 
     private static final int REPORT_BYTES = 120;
+
+    private static final int CHATTER_MS = 40;
+    private static final int JUDGED_FOR_CHATTER = 16;
 
     private final ArrayDeque<Change.Sampled> samples = new ArrayDeque<>(2);
     private final int roomBytes;
@@ -51,6 +55,19 @@ public final class Backlog {
     public boolean isOfOnePoint() {
         return samples.stream()
                 .allMatch(sample -> sample.point() == samples.getFirst().point());
+    }
+
+    /** Whether most of the oldest samples came faster than any room changes, as from a loose contact. */
+    public boolean chatters() {
+        int balance = 0;
+        long previousAtMs = loggedAtMs;
+        Iterator<Change.Sampled> next = samples.iterator();
+        for (int left = JUDGED_FOR_CHATTER; left > 0 && next.hasNext(); left--) {
+            long atMs = next.next().atMs();
+            balance += atMs - previousAtMs < CHATTER_MS ? 1 : -1;
+            previousAtMs = atMs;
+        }
+        return balance > 0;
     }
 
     public boolean hasOnlyAHeartbeat() {

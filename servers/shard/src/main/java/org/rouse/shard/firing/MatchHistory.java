@@ -46,6 +46,9 @@ final class MatchHistory {
     /** By the date, when the match at the horizon began, if its timer ran through a time that no coordinator counted. */
     private @Nullable Long crossedWallUs;
 
+    /** When the match began that the rule's earlier text owed a firing. It needs a record, however short it turns out. */
+    private @Nullable Long debtBeganUs;
+
     private boolean isSpent;
     private boolean hasNews;
     private boolean isInTheLog;
@@ -100,6 +103,11 @@ final class MatchHistory {
             timeline.headBeganAt(past.getHeadBeganSteadyUs());
         } else if (mark != null && current != null && timeline.isHead(current)) {
             timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
+        }
+        if (past.hasDebtBeganSteadyUs()) {
+            debtBeganUs = past.getDebtBeganSteadyUs();
+        } else if (mark != null && mark.getWasDue()) {
+            inheritDebt();
         }
         if (mark != null
                 && mark.getFired()
@@ -199,6 +207,15 @@ final class MatchHistory {
     Long settledWithin(long fromUs, long untilUs) {
         Long atUs = settled.ceiling(fromUs);
         return atUs != null && atUs < untilUs ? atUs : null;
+    }
+
+    void inheritDebt() {
+        Match current = timeline.current();
+        debtBeganUs = current == null ? null : Long.valueOf(timeline.beganUs(current));
+    }
+
+    boolean isInheritedDebt(Match match) {
+        return debtBeganUs != null && timeline.beganUs(match) == debtBeganUs;
     }
 
     void noteOwed(Match match) {
@@ -301,6 +318,9 @@ final class MatchHistory {
             if (crossedWallUs != null) {
                 news.setHeadBeganWallUs(crossedWallUs);
             }
+        }
+        if (head != null && isInheritedDebt(head) && context.clusterVersion() >= 5) {
+            news.setDebtBeganSteadyUs(timeline.beganUs(head));
         }
         context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }

@@ -1,5 +1,10 @@
 package org.rouse.shard.firing;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Priority;
 import org.rouse.shard.firing.AmbiguousMatches.Takeover;
@@ -22,7 +27,9 @@ final class MatchTimer {
     /** The timer began again at this time, for a cause that the steps do not show: a pause, or something that they have forgotten. */
     private long floorUs = LineHistory.EVER_US;
 
-    private long lastSinceUs = LineHistory.EVER_US;
+    /** Each time at which it began again, as of the last review. The newest may yet be taken back, after the steps of another have gone. */
+    private final NavigableSet<Long> startsUs = new TreeSet<>();
+
     private long lastObservedUs = LineHistory.EVER_US;
     private int restarts;
     private long datedUs = LineHistory.EVER_US;
@@ -46,12 +53,15 @@ final class MatchTimer {
         Mark mark = trigger.context.state().mark(trigger.id);
         if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
             floorUs = mark.getSinceSteadyUs();
-        } else if (lastSinceUs <= timeline.horizonUs() && timeline.isHead(match)) {
-            floorUs = Math.max(floorUs, lastSinceUs);
+        } else if (timeline.isHead(match)) {
+            floorUs = Math.max(floorUs, requireNonNullElse(startsUs.floor(timeline.horizonUs()), floorUs));
         }
         isInherited = false;
-        lastSinceUs = Math.max(sinceUs, floorUs);
-        return lastSinceUs;
+        sinceUs = Math.max(sinceUs, floorUs);
+        startsUs.clear();
+        startsUs.addAll(List.of(sinceUs, observedUs));
+        derived.ambiguousMatches.open().stream().filter(Takeover::lasts).forEach(each -> startsUs.add(each.atUs()));
+        return sinceUs;
     }
 
     boolean isNearlyDue(DerivedMatches derived, Match match) {
@@ -85,7 +95,7 @@ final class MatchTimer {
                 : Mark.newBuilder()
                         .setRule(trigger.id)
                         .setMatching(true)
-                        .setWasDue(context.clusterVersion() >= 5 && derived.verdicts.isInheritedDebt(match))
+                        .setWasDue(context.clusterVersion() >= 5 && derived.history.isInheritedDebt(match))
                         .setBeganSteadyUs(beganUs)
                         .setBeganWallUs(context.wallUs(beganUs));
         context.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));

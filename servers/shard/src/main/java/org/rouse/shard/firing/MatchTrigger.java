@@ -303,6 +303,10 @@ final class MatchTrigger extends Trigger {
         } else if (mayFire()) {
             isFirst = due.isFirst;
             unheard = carriers.isEmpty() ? bridges : carriers;
+            Mark last = derived.history.lastCommit();
+            if (last != null && last.hasSupersededSinceSteadyUs()) {
+                supersededSinceUs = last.getSupersededSinceSteadyUs();
+            }
             if (supersededSinceUs != null && !unheard.isEmpty()) {
                 // It may be that very match, so it counts as just as old, and repeats no commit.
                 held.mayHaveBegunAt(supersededSinceUs);
@@ -380,8 +384,12 @@ final class MatchTrigger extends Trigger {
                 history().committed(mark, isFirst);
             }
         } else if (decision != null && decision.getReason() == Reason.SUPERSEDED && taken.isEmpty()) {
-            Mark mark =
-                    withValues(Decided.newBuilder().setMark(started), pinned).getMark();
+            Mark.Builder served =
+                    withValues(Decided.newBuilder().setMark(started), pinned).getMarkBuilder();
+            if (supersededSinceUs != null && context.clusterVersion() >= 5) {
+                served.setSupersededSinceSteadyUs(supersededSinceUs);
+            }
+            Mark mark = served.build();
             context.log().record(Fact.newBuilder().setMarked(mark));
             history().served(mark);
             firings.failures.cannotAct(rule, decision.getDetail());

@@ -38,12 +38,6 @@ final class MissRecorder {
     private final Rule rule;
     private final long dwellUs;
 
-    /** Whether the rule's earlier text owed the first match a firing, however short it turns out. */
-    private boolean inheritsDebt;
-
-    /** When the match began that stood at the first review, of which that speaks. */
-    private final long firstBeganUs;
-
     /** For each line, the late step that last got a record while it still held. Its end needs no other. */
     private final Map<LineHistory, Long> judgedStartsUs = new HashMap<>(0);
 
@@ -66,14 +60,10 @@ final class MissRecorder {
         dwellUs = trigger.dwellUs();
         timeline = history.timeline;
         lateDates = new LateDates(trigger, history, match -> wasDue(match) || (dwellUs == 0 && stillWaits(match)));
-        Match first = timeline.current();
-        firstBeganUs = first == null ? LineHistory.EVER_US : timeline.beganUs(first);
-        Mark mark = context.state().mark(trigger.id);
-        inheritsDebt = mark != null && mark.getWasDue();
     }
 
     void inheritDebt() {
-        inheritsDebt = true;
+        history.inheritDebt();
     }
 
     /** Judges what can be judged. It gives the time from which the steps are still needed. */
@@ -287,12 +277,8 @@ final class MissRecorder {
                         || other.hasAny(step -> step.watch() == LineHistory.Watch.UNREAD && step.atUs() > atUs));
     }
 
-    boolean isInheritedDebt(Match match) {
-        return inheritsDebt && timeline.beganUs(match) == firstBeganUs;
-    }
-
     private boolean wasDue(Match match) {
-        if (history.crossedWallUs(match) != null || isInheritedDebt(match)) {
+        if (history.crossedWallUs(match) != null || history.isInheritedDebt(match)) {
             return true;
         }
         if (dwellUs > 0) {
@@ -399,7 +385,7 @@ final class MissRecorder {
 
     /** Only the steady clock proves a length. It misses an outage, but the date can jump, and would add the outage to a guessed end too. */
     private boolean surelyLasted(Match match) {
-        boolean anyLengthWillDo = isInheritedDebt(match);
+        boolean anyLengthWillDo = history.isInheritedDebt(match);
         NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
         Long sinceUs = null;
         for (long atUs : times) {

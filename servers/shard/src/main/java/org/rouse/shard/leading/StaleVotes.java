@@ -50,7 +50,7 @@ public final class StaleVotes {
         report(context, found, true);
     }
 
-    /** @param isTimed false if no running clock saw the wait */
+    /** Unless {@code isTimed}, no running clock saw the wait, and the text says so. */
     public static void report(LeaderContext context, List<StaleVote> found, boolean isTimed) {
         for (StaleVote stale : found) {
             String subject = stale.hasRule() ? stale.getRule() : stale.getKey();

@@ -120,7 +120,11 @@ final class BranchEndings {
             if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }
-            if (branch.decidedUs != null && context.clusterVersion() >= 4) {
+            // A date from before an outage comes out too early, as do those of feeds. It then only orders the steps of
+            // rules.
+            if (branch.decidedUs != null
+                    && context.clusterVersion() >= 4
+                    && context.state().outages().missedSinceUs(branch.decidedUs) == 0) {
                 resolved.setDecidedSteadyUs(branch.decidedUs);
             }
             context.log()

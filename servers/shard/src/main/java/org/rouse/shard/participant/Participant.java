@@ -304,11 +304,10 @@ public final class Participant {
         }
     }
 
-    /** A date from before an outage of this shard would come out too early, since the steady clock has missed that time. */
     private void date(CommitOrigin origin) {
         Branch committed = branches.get(origin.getTxn());
         Long decidedUs = peers.toOwnUs(origin.getTxn().getHome(), origin.getDecidedSteadyUs());
-        if (committed != null && decidedUs != null && context.state().outages().missedSinceUs(decidedUs) == 0) {
+        if (committed != null && decidedUs != null) {
             committed.decidedUs = decidedUs;
         }
     }

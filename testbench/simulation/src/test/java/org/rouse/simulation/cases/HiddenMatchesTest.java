@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.site.SiteFiles;
 
@@ -128,6 +129,47 @@ class HiddenMatchesTest {
         forget(stage, 37_000, Forgetting.EDIT);
 
         assertThat(stories(stage.play(100))).containsExactly("may have missed []");
+    }
+
+    @Test
+    void aTimerDoesNotGoBackBeforeAWipedSensorsGapWhenAThirdAlternativeJoinsIn() {
+        Played played = room("for 10s; " + EITHER + "; or a/z (\"v\", > 0)")
+                .device("a/z", "sensor", "0")
+                .sample(12_000, "a/y", 1, "")
+                .fault("at: 14s, do: wipe, target: device a/y, for: 18s")
+                .sample(24_000, "a/y", 0, "")
+                .sample(30_000, "a/x", 2, "")
+                .sample(36_000, "a/z", 1, "")
+                .play(100);
+
+        assertThat(played.commits("purge")).singleElement().matches(commit -> commit.decidedUs() >= 40_000_000);
+    }
+
+    @Test
+    @KnownBug(name = "edit-makes-a-match-of-late-readings", failsWith = "no-false-miss")
+    void lateReadingsFromBeforeAnEditMakeNoSureMatchWithALineThatHeldOnlyAfterThem() {
+        Stage stage = room("; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
+                .fault("at: 8s, do: jam, target: device a/y, for: 32s")
+                .sample(12_000, "a/y", 1, "")
+                .sample(24_000, "a/y", 0, "")
+                .sample(30_000, "a/x", 1, "");
+        forget(stage, 36_000, Forgetting.EDIT);
+
+        assertThat(stories(stage.play(100))).doesNotContain("missed");
+    }
+
+    @Test
+    void aDebtFromBeforeAnEditOutlastsAFailoverWhileItsVerdictWaits() {
+        Stage stage = room("for 4s; rd a/x (\"v\", > 0); none a/y (\"v\", > 0)")
+                .fault("at: 8s, do: jam, target: device a/y, for: 32s")
+                .sample(12_000, "a/x", 1, "")
+                .sample(19_000, "a/x", 0, "")
+                .fault("at: 21s, do: kill, target: leader a, for: 5s");
+        forget(stage, 17_000, Forgetting.EDIT);
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(98_000);
+        stage.play(100);
+
+        assertThat(alarms.join()).contains("missed purge");
     }
 
     /** The sensor x changes a hundred times, while the value of y that half of them equal goes unheard. */

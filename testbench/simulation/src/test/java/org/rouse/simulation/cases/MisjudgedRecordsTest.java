@@ -56,6 +56,24 @@ class MisjudgedRecordsTest {
         assertPassesEveryCheck(played);
     }
 
+    @Test
+    void aNewLeaderDoesNotTakeASupersededMatchForACommitThatTheNextMayRepeat() {
+        Played played = stage.device("a/y", "sensor", "0")
+                .actuators("a/fan")
+                .rules(
+                        "rule vent; when for 4s; rd a/x (\"v\", > 0); or a/y (\"v\", > 0); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/x", 1, "")
+                .fault("at: 11s, do: kill, target: device a/y")
+                .request(12_000, "stop", Priority.SAFETY, "put a/fan (\"v\", 0)")
+                .sample(20_000, "a/x", 0, "")
+                .request(22_000, "later", Priority.NORMAL, "put a/fan (\"v\", 2)")
+                .fault("at: 25s, do: kill, target: leader a, for: 5s")
+                .sample(35_000, "a/x", 1, "")
+                .play(70);
+
+        assertThat(played.attempts("vent")).map(Played::story).hasSize(2).noneMatch(story -> story.contains("repeat"));
+    }
+
     private static void assertPassesEveryCheck(Played played) {
         assertThat(Verifier.verify(played.scenario(), played.record()).violations())
                 .isEmpty();
