@@ -14,6 +14,9 @@ if their counts meet and their 32-bit tags are equal too.
 
 **Cost.** No airtime and no flash. A frame takes two passes of CCM.
 
-**Limits.** Firmware of 0.2.0 is as it was. Two lives with one incarnation still have one key, so somebody who recorded the first could play it as the second. A new cluster now [passes the old incarnations](bug-nonces-repeat-after-a-new-founding.md) if a gateway remembers the old one. The bug is open if none does, which an expected failure in `LostLogTest` shows, and after a return to old disks. The manual still says to change the secrets of a cluster that starts from nothing.
+**Limits.** Firmware of 0.2.0 is as it was. Two lives with one incarnation still have one key, so somebody who recorded the first could play it as the second. A new cluster now [passes the old incarnations](bug-nonces-repeat-after-a-new-founding.md) if a gateway remembers the old one. The bug is open if none does, because its data is lost and [its credentials are a fresh copy](bug-old-credentials-pass-for-new.md), which an expected failure in `LostLogTest` shows, and after a return to old disks. The manual still says to change the secrets of a cluster that starts from nothing.
+
+**What would end it.** A copy cannot know that it was used, so no refusal can. Each uplink would have to be bound to its join's nonce. In the tag alone, a gateway whose log has lost the join could not read the device, nor tell it to join again.
+In the frame, it needs a new radio protocol, and rules out the short forms. Neither was built.
 
 **Test.** `JoinTest` gives one incarnation 75,000 times, and demands that the frames whose counts meet have different key streams. As an expected failure it demanded that no counts meet, which no device without memory can promise.

@@ -97,7 +97,12 @@ public final class Gateway {
         marks = new HighWaterMarks(loop, stored, disk);
     }
 
-    /** The same for its {@link DirectoryMemory}. */
+    /** After {@link #keepMarks}, if its secrets may have outlived its marks. */
+    public void assumeAPast() {
+        marks.assumeAPast();
+    }
+
+    /** As {@link #keepMarks}, for its {@link DirectoryMemory}. */
     public void keepDirectory(byte[] stored, Consumer<byte[]> disk) {
         memory = new DirectoryMemory(loop, transport, stored, disk);
     }

@@ -2,6 +2,7 @@ package org.rouse.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,8 +118,7 @@ public final class GatewayShell {
             }
             if (settings.data() != null) {
                 Path own = Credentials.gatewayFolder(settings.data(), transport.self());
-                MarksFile marks = new MarksFile(own, "epochs", marksDisk);
-                gateway.keepMarks(marks.read(), marks::write);
+                keepMarks(gateway, own, folder, marksDisk);
                 MarksFile directory = new MarksFile(own, directoryFileFor(credentials), marksDisk);
                 gateway.keepDirectory(directory.read(), directory::write);
                 gateway.host(new EquipmentHost(
@@ -133,6 +134,19 @@ public final class GatewayShell {
             loop.execute(gateway::start);
         }
         return shell;
+    }
+
+    /** A copy lies beside the secrets, so that those are not taken for unused when the data is lost. */
+    private static void keepMarks(Gateway gateway, Path data, Path credentials, Executor disk) {
+        MarksFile marks = new MarksFile(data, "epochs", disk);
+        MarksFile copy = new MarksFile(credentials, "epochs", disk);
+        byte[] stored = marks.read();
+        boolean canCopy = Files.isWritable(credentials);
+        Consumer<byte[]> write = marks::write;
+        gateway.keepMarks(stored.length > 0 ? stored : copy.read(), canCopy ? write.andThen(copy::write) : write);
+        if (!canCopy) {
+            gateway.assumeAPast();
+        }
     }
 
     /** Revocations mean nothing under another authority. */

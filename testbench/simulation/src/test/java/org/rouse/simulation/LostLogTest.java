@@ -105,6 +105,22 @@ class LostLogTest {
     }
 
     @Test
+    void threeClustersWithinAnHourRepeatNoIncarnation() throws IOException {
+        Workshop shop = new Workshop(folder);
+        for (int lost = 0; lost < 2; lost++) {
+            shop.loseCoordinators(Action.WIPE);
+            List.of("b1/lamp", "b1/fan", "b1/door", "b1/co2").forEach(shop::wipe);
+            shop.apply(shop.files());
+            shop.pass(60);
+            shop.sample("b1/co2", "ppm", 500 + lost);
+        }
+
+        assertThat(shop.lines(DeviceLine.Event.PUBLISH).map(reading -> reading.device() + reading.id()))
+                .hasSizeGreaterThan(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     @KnownBug(name = "uplink-nonces-can-repeat", failsWith = "the ids of readings")
     void aNewClusterWhoseGatewaysAndDevicesAreAllBlankRepeatsNoIncarnation(@TempDir Path another) throws IOException {
         List<String> ids = new ArrayList<>();

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The highest epoch, term and part number that this gateway has been given. A cluster that starts from a backup, or from nothing, has only
+ * The highest epoch, term, part number and incarnation that this gateway has been given. A cluster that starts from a backup, or from nothing, has only
  * its clock to tell it what a lost one has used, and that may have been ahead. So a gateway tells it.
  *
  * <p>Nothing waits for the disk, and a gateway that has lost the marks serves as well as ever. A shard passes them by a margin, which covers
@@ -28,6 +28,7 @@ public final class HighWaterMarks {
     private final Map<String, Map<String, HighWater>> marks = new HashMap<>();
 
     private long writtenUs;
+    private int leastEpoch;
 
     /** @param stored what {@code disk} was last given, or no bytes */
     public HighWaterMarks(Loop loop, byte[] stored, Consumer<byte[]> disk) {
@@ -51,10 +52,15 @@ public final class HighWaterMarks {
         return new HighWaterMarks(loop, new byte[0], unkept -> {});
     }
 
+    /** For a gateway that cannot tell whether its secrets have been used. A new cluster then numbers by the date. */
+    public void assumeAPast() {
+        leastEpoch = 1;
+    }
+
     /** Its epoch is the cell's, whichever building issued it. */
     HighWater of(String cell, String building) {
         HighWater own = own(cell, building);
-        int epoch = 0;
+        int epoch = leastEpoch;
         for (HighWater mark : ofCell(cell).values()) {
             epoch = Math.max(epoch, mark.getEpoch());
         }
@@ -70,18 +76,30 @@ public final class HighWaterMarks {
         ofCell(cell)
                 .put(
                         building,
-                        HighWater.newBuilder()
+                        was.toBuilder()
                                 .setEpoch(Math.max(epoch, was.getEpoch()))
                                 .setTerm(Math.max(term, was.getTerm()))
                                 .setNumber(Math.max(number, was.getNumber()))
                                 .build());
         if (isRare || loop.nowUs() - writtenUs >= NUMBERS_EVERY_US) {
-            writtenUs = loop.nowUs();
-            Map<String, HighWater> bySession = new TreeMap<>();
-            marks.forEach((name, ofCell) -> ofCell.forEach((shard, mark) -> bySession.put(name + " " + shard, mark)));
-            disk.accept(
-                    HighWaters.newBuilder().putAllBySession(bySession).build().toByteArray());
+            write();
         }
+    }
+
+    void raiseIncarnation(String cell, String building, int incarnation) {
+        HighWater was = own(cell, building);
+        if (incarnation > was.getIncarnation()) {
+            ofCell(cell)
+                    .put(building, was.toBuilder().setIncarnation(incarnation).build());
+            write();
+        }
+    }
+
+    private void write() {
+        writtenUs = loop.nowUs();
+        Map<String, HighWater> bySession = new TreeMap<>();
+        marks.forEach((name, ofCell) -> ofCell.forEach((shard, mark) -> bySession.put(name + " " + shard, mark)));
+        disk.accept(HighWaters.newBuilder().putAllBySession(bySession).build().toByteArray());
     }
 
     private HighWater own(String cell, String building) {

@@ -316,7 +316,7 @@ public final class Session {
         leaderClock.heard(batch.getStampUs(), loop.nowUs());
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(itemBatcher::note);
-            batch.getItemsList().forEach(this::noteFloor);
+            batch.getItemsList().forEach(this::raiseMarks);
             creditGate.hear(batch);
             slowBeatUs = Math.min(batch.getBeatMs() * 1_000L, GIVE_UP_AFTER_US);
             if (slowBeatUs > 0) {
@@ -338,7 +338,10 @@ public final class Session {
         wake();
     }
 
-    private void noteFloor(ShardItem item) {
+    private void raiseMarks(ShardItem item) {
+        if (item.hasWelcome()) {
+            marks.raiseIncarnation(cell.name(), building, item.getWelcome().getIncarnation());
+        }
         if (item.getFloor() > highestFloor) {
             highestFloor = item.getFloor();
             marks.raise(cell.name(), building, 0, term, highestFloor);

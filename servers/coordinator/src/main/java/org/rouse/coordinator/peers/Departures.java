@@ -13,10 +13,10 @@ public final class Departures {
     private final Consumer<String> onWord;
     private final Map<String, Departure> byBuilding = new ConcurrentHashMap<>();
 
-    /** @param complete this node is no member any more */
+    /** It is {@code complete} if this node is no member any more. */
     public record Departure(String gateway, boolean complete) {}
 
-    /** @param onWord is given the building's name */
+    /** {@code onWord} is given the building's name. */
     public Departures(String self, Consumer<String> onWord) {
         this.self = self;
         this.onWord = onWord;

@@ -105,7 +105,7 @@ final class GatewayChooser {
                                     .setCell(cell.getGateway())
                                     .setGateway(gateway)
                                     .setBoot(message.getBoot())
-                                    .setInheritedIn(served == null ? inheritedIn() : served.getInheritedIn())
+                                    .setInheritedIn(served == null ? inheritedIn(message) : served.getInheritedIn())
                                     .setSinceWallUs(
                                             served != null
                                                             && served.getGateway()
@@ -120,8 +120,11 @@ final class GatewayChooser {
     }
 
     /** Zero unless the gateway remembers an epoch, though this log has given it none. */
-    private int inheritedIn() {
-        return everGiven > 0 && context.clusterVersion() >= 5 ? Math.max(everGiven + 1, firstEpoch()) : 0;
+    private int inheritedIn(FromGateway message) {
+        int above = Epoch.aboveIncarnation(message.getHighWater().getIncarnation());
+        int least =
+                Math.max(everGiven + 1, Epoch.isCredible(above, context.loop().wallUs()) ? above : 0);
+        return everGiven > 0 && context.clusterVersion() >= 5 ? Math.max(least, firstEpoch()) : 0;
     }
 
     /** A cluster that was lost may have used the cell's secret, with epochs that grew more slowly than the clock. */

@@ -25,6 +25,7 @@ import org.rouse.messages.proto.Pause;
 public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     static final Epoch FIRST = new Epoch(0, 0, null);
 
+    private static final int SECONDS_AN_INCARNATION = 3_600;
     private static final long PARTS_A_SECOND = 64;
 
     /** A gateway writes part numbers down once a minute. */
@@ -121,7 +122,12 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     }
 
     int leastIncarnation() {
-        return number / 3_600;
+        return number / SECONDS_AN_INCARNATION;
+    }
+
+    /** The first epoch whose incarnations are above this one. */
+    public static int aboveIncarnation(int incarnation) {
+        return (int) Math.min(LATEST, (Integer.toUnsignedLong(incarnation) + 1) * SECONDS_AN_INCARNATION);
     }
 
     long leastFeedCursor() {
