@@ -81,7 +81,7 @@ public final class BrickImport {
                 .forEach(point -> draft.note(
                         "Put points that belong to nothing in the device 'unassigned'", BrickModel.name(point)));
         byOwner.forEach((owner, points) -> addDevices(
-                owner.map(BrickModel::name).orElse("unassigned"),
+                owner.map(model::ownName).orElse("unassigned"),
                 owner.map(this::labels).orElse(Map.of()),
                 points));
     }
@@ -122,7 +122,7 @@ public final class BrickImport {
         // A damper is part of a box, which feeds a zone, which has rooms.
         labels.put(
                 "rooms",
-                BrickModel.label(Stream.concat(Stream.of(thing), model.related(thing, "isPartOf"))
+                model.label(Stream.concat(Stream.of(thing), model.related(thing, "isPartOf"))
                         .flatMap(whole -> model.related(whole, "feeds"))
                         .flatMap(fed -> Stream.concat(Stream.of(fed), model.related(fed, "hasPart")))
                         .filter(place -> model.names(place, "type").contains("Room"))));

@@ -5,6 +5,7 @@ import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.rdf4j.model.BNode;
@@ -45,7 +48,11 @@ final class BrickModel extends AbstractRDFHandler {
             "isLocationOf",
             "hasLocation");
 
+    private static final Pattern WORD = Pattern.compile("[^:/#]+");
+
     private final Map<Value, Map<String, Set<Value>>> bySubject = new LinkedHashMap<>();
+
+    private final Map<Value, String> longerNames = new HashMap<>();
 
     private BrickModel() {}
 
@@ -69,7 +76,54 @@ final class BrickModel extends AbstractRDFHandler {
         } catch (StackOverflowError deep) {
             throw mistake(file, 0, "its brackets are nested too deeply");
         }
+        model.tellNamesakesApart();
         return model;
+    }
+
+    /** Things with one local name get the part of their namespaces that differs, as in {@code AHU1-north}. */
+    private void tellNamesakesApart() {
+        Map<String, List<IRI>> byName = subjects()
+                .flatMap(subject -> related(
+                        subject,
+                        "isPointOf",
+                        "isPartOf",
+                        "hasPart",
+                        "feeds",
+                        "isFedBy",
+                        "hasLocation",
+                        "isLocatedIn",
+                        "locatedIn"))
+                .filter(Value::isIRI)
+                .map(IRI.class::cast)
+                .distinct()
+                .collect(Collectors.groupingBy(IRI::getLocalName));
+        byName.values().stream().filter(namesakes -> namesakes.size() > 1).forEach(namesakes -> {
+            List<String> first = words(namesakes.get(0));
+            int shared = namesakes.stream()
+                    .map(BrickModel::words)
+                    .mapToInt(words -> Arrays.mismatch(words.toArray(), first.toArray()))
+                    .filter(at -> at >= 0)
+                    .min()
+                    .orElse(0);
+            namesakes.forEach(thing -> longerNames.put(
+                    thing,
+                    Stream.concat(
+                                    Stream.of(thing.getLocalName()),
+                                    words(thing).stream().skip(shared))
+                            .collect(Collectors.joining("-"))));
+        });
+    }
+
+    private static List<String> words(IRI thing) {
+        return WORD.matcher(thing.getNamespace())
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    /** Its name, which no other piece of equipment or place has. */
+    String ownName(Value thing) {
+        return longerNames.getOrDefault(thing, name(thing));
     }
 
     @Override
@@ -108,8 +162,8 @@ final class BrickModel extends AbstractRDFHandler {
         return label(related(subject, relations));
     }
 
-    static String label(Stream<Value> values) {
-        return values.map(BrickModel::name)
+    String label(Stream<Value> values) {
+        return values.map(this::ownName)
                 .filter(name -> !name.isEmpty())
                 .distinct()
                 .collect(Collectors.joining(" | "));

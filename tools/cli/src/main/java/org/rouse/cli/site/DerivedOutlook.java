@@ -55,8 +55,7 @@ final class DerivedOutlook {
         Set<Value> trusted = now.entrySet().stream()
                 .filter(bag -> Names.isHealth(bag.getKey()))
                 .flatMap(bag -> bag.getValue().stream())
-                .filter(tuple -> requireNonNullElse(Fitness.of(tuple.get(1)), Fitness.SILENT)
-                        .isTrusted())
+                .filter(tuple -> counts(requireNonNullElse(Fitness.of(tuple.get(1)), Fitness.SILENT)))
                 .map(tuple -> tuple.get(0))
                 .collect(Collectors.toSet());
         for (StoreBag bag : changed) {
@@ -71,9 +70,9 @@ final class DerivedOutlook {
                 }
                 contents.put(bag.name(), tally.tuples());
             } else if (bag.derivation() instanceof Setting setting) {
-                List<Tuple> tuples = new ArrayList<>(now.getOrDefault(bag.name(), List.of()));
+                List<Tuple> tuples = new ArrayList<>(now.getOrDefault(formerName.apply(bag.name()), List.of()));
                 if (setting instanceof WeeklySchedule schedule
-                        && earlier.get(bag.name()) instanceof WeeklySchedule was) {
+                        && earlier.get(formerName.apply(bag.name())) instanceof WeeklySchedule was) {
                     tuples.addAll(schedule.marksAfter(was, tuples));
                 }
                 Value value = setting.valueAt(tuples, when.atZone(site.timeZone()));
@@ -81,6 +80,11 @@ final class DerivedOutlook {
             }
         }
         return contents;
+    }
+
+    /** An aggregate has only devices that are in service, so one that is out of it now is coming back. It is taken to work. */
+    private static boolean counts(Fitness health) {
+        return health.isTrusted() || health == Fitness.OUT_OF_SERVICE;
     }
 
     private static boolean hasOtherSensors(StoreBag bag, UnaryOperator<String> formerName) {
@@ -94,6 +98,6 @@ final class DerivedOutlook {
                 ? aggregate.devices().stream()
                         .map(formerName)
                         .flatMap(device -> Stream.of(device, Names.health(Names.building(device))))
-                : Stream.of(bag.name());
+                : Stream.of(formerName.apply(bag.name()));
     }
 }

@@ -182,10 +182,10 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
         List<Rule> acting = new ArrayList<>();
         List<Prospect> prospects = new ArrayList<>();
         for (Rule rule : rules) {
-            Map<String, Value> match = match(rule, contents);
             Rule inForce = forebear.apply(rule);
             Map<String, Value> standing =
                     keepsItsMatch.test(rule) ? match(inForce, bag -> now.getOrDefault(bag, List.of())) : null;
+            Map<String, Value> match = continued(rule, standing, contents);
             boolean acts = match != null
                     && !rule.watchOnly()
                     && !before.disabled.contains(rule.name())
@@ -231,6 +231,18 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
     private static Stream<String> watched(Rule rule) {
         return (rule.isLoop() ? rule.lines() : rule.when())
                 .stream().map(Line::bag).filter(Objects::nonNull);
+    }
+
+    /** The rule's match after the edit. With alternatives, it keeps its values for as long as any device shows them. */
+    private static @Nullable Map<String, Value> continued(
+            Rule rule, @Nullable Map<String, Value> standing, Function<String, List<Tuple>> contents) {
+        List<Line> when = rule.runnable().when();
+        return standing != null
+                        && !rule.isLoop()
+                        && when.stream().anyMatch(line -> line.is(Line.Verb.OR))
+                        && Matcher.solve(when, standing, bags(contents)) instanceof Matcher.Solution
+                ? standing
+                : match(rule, contents);
     }
 
     /** The values that the rule's actions would use, or null if it does not match. */

@@ -150,6 +150,59 @@ class ForecastTest {
                 .isEmpty();
     }
 
+    @Test
+    void aRenamedLabKeepsTheSetpointThatAPersonGaveIt() {
+        String rules = """
+            setpoint {z}/sp for z in h/* holds 24 in 0..99 "C"
+            rule follow for z in h/*; when; let ?wanted = setpoint {z}/sp; do; put h/log (?wanted); end
+            """;
+        Map<String, List<Tuple>> bags =
+                Map.of("h/a/sp", List.of(Tuple.of(Value.of(21)), Tuple.point("value", Value.of(21))));
+
+        assertThat(firingOn(labs("h/a", "h/b", rules), labs("h/c", "h/b", rules), bags))
+                .isEmpty();
+    }
+
+    @Test
+    void aRenameThatReordersAlternativesKeepsTheirValue() {
+        String rules = "rule note; when; rd any h/*/co2 (\"ppm\", ?ppm); do; put h/log (?ppm); end";
+        Map<String, List<Tuple>> bags = Map.of(
+                "h/a/co2",
+                List.of(Tuple.point("ppm", Value.of(700))),
+                "h/b/co2",
+                List.of(Tuple.point("ppm", Value.of(500))));
+
+        assertThat(firingOn(labs("h/a", "h/b", rules), labs("h/c", "h/b", rules), bags))
+                .isEmpty();
+    }
+
+    @Test
+    void aSensorThatReturnsToServiceCountsInItsAggregate() {
+        String rules = "rule top; when; if max of h/*/co2 (\"ppm\") > 600; do; put h/log (2); end";
+        Map<String, List<Tuple>> bags = Map.of(
+                "h/a/co2",
+                List.of(Tuple.point("ppm", Value.of(700))),
+                "h/health",
+                List.of(Fitness.OUT_OF_SERVICE.tuple("h/a/co2")));
+
+        assertThat(firingOn(BEFORE, labs("h/a", "h/b", rules), bags)).containsExactly("top");
+    }
+
+    private static List<String> firingOn(Site before, Site after, Map<String, List<Tuple>> bags) {
+        return Forecast.of(
+                        after,
+                        SiteDifference.of(before, after, List.of()),
+                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of(), 5),
+                        Instant.EPOCH,
+                        Map.of(),
+                        bag -> bags.getOrDefault(bag, List.of()))
+                .rules()
+                .stream()
+                .filter(Forecast.Prospect::firesAtOnce)
+                .map(Forecast.Prospect::rule)
+                .toList();
+    }
+
     private static Site pump(String more) {
         return SiteLoader.load(SiteFiles.of(Map.of(
                 "gateways.csv", "gateway\nh/gw\n",
