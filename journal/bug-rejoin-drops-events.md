@@ -1,8 +1,22 @@
-# A device that joins again drops its events
+# A device that joined again dropped its events
 
 **Found by.** A reading of the manual against the promises.
 
-**What goes wrong.** A resume, or an edit of a device's points or keys, drops its untaken events and brief holds.
+**Showed.** An event with `expires_s: never` that nobody had taken was gone after a pause, with no word.
 
-**Fix.** None: it is open.
-`RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPause` is expected to fail.
+**Cause.** A device forgets everything when it joins a new epoch, and its snapshot had no events.
+
+**Fix.** `compare` asks the device for each such event, since a lost commit may have taken it. If the device agrees, its snapshot gives them back under the same ids, so no rule sees a change. If not, or if nobody compared, or the firmware cannot take them, they go with the alarm `overflow`.
+A part names an event by its sample's number, so the device passes over numbers that its kept events have.
+
+| passed over | why |
+|---|---|
+| The device reports them again | They would be new events to a rule that only reads them, and to the trend. |
+| The shard keeps them, and asks no vote | A `rd` must hold at the device. |
+| Keep them through every join | Built first. `final-bags` holds that a wipe loses them, and failed 15 of 300 seeds. |
+
+**Cost.** One question in `compare` for each such event, and revision 5 of the firmware.
+
+**Not changed.** Events that expire end at a join, which loses their age, and so do brief holds. An event during a pause is `missed`, and a backup has none. `apply` refuses an edit that would lose lasting events, unless it is told to abandon them.
+
+**Tests.** `RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce` and `anEventThatALostCommitTookDoesNotComeBack`.

@@ -24,7 +24,7 @@ public record Provisioning(
     }
 
     public Nameplate nameplate() {
-        return installed().withRevision(Nameplate.TAKES_SHORT_REMAINDERS, points.size());
+        return installed().withRevision(Nameplate.TAKES_LASTING_EVENTS, points.size());
     }
 
     private Nameplate installed() {

@@ -10,6 +10,9 @@ public final class DevicePool {
     /** A lock may fill the pool of tuples, holds and locks this far. */
     public static final int FOR_LOCKS_BYTES = 3968;
 
+    /** Events fill the pool only this far. */
+    public static final int FOR_EVENTS_BYTES = 3200;
+
     /** Beside its ops, and the tuples and holds that they will leave. */
     public static final int LOCK_BYTES = 20;
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.record.FaultLine.Target;
@@ -299,24 +298,60 @@ class RestoredDevicesTest {
         assertThat(shop.moves()).isEqualTo(moves);
     }
 
-    @Test
-    @KnownBug(name = "rejoin-drops-events", failsWith = "the bag after the resume")
-    void anEventThatNobodyHasTakenOutlastsAPause() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce(boolean failsOver) {
+        press();
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        assertThat(shop.findings()).isEmpty();
+        if (failsOver) {
+            shop.restartLeaderOf("b1");
+        }
+        shop.resume();
+
+        assertThat(shop.tuples("b1/co2")).as("the bag after the join").contains("(\"press\", 7)");
+
+        for (int value = 10; value < 20; value++) {
+            shop.sample("b1/co2", "press", value);
+            shop.commit("get b1/co2 (\"press\", " + value + ")");
+        }
+        shop.commit("none b1/co2 (\"press\", > 7); get b1/co2 (\"press\", 7)");
+        shop.commit("none b1/co2 (\"press\", 7); put b1/notes (1)");
+        assertThat(shop.alarms("b1")).doesNotContain("overflow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventThatALostCommitTookDoesNotComeBack(boolean compares) {
+        press();
+        shop.campus.copyDisks();
+        shop.commit("get b1/co2 (\"press\", 7)");
+        shop.loseCoordinators(Action.ROLLBACK);
+        shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "old disks"));
+        if (compares) {
+            assertThat(shop.findings()).contains("b1/co2 DIFFERS press 7");
+        }
+        shop.resume();
+
+        assertThat(shop.tuples("b1/co2")).doesNotContain("(\"press\", 7)");
+        assertThat(shop.alarms("b1")).contains("overflow");
+    }
+
+    private SiteFiles withButton() {
         String points = requireNonNull(shop.files().files().get(SiteFiles.POINTS));
-        SiteFiles withButton = shop.edited(
+        return shop.edited(
                 points,
                 points.replace("\n", ",\n").replace("momentary,", "momentary,expires_s")
                         + "b1/co2,press,event,number,,,never\n");
+    }
+
+    private void press() {
+        SiteFiles withButton = withButton();
         shop.apply(withButton);
         shop.reinstall(withButton, "b1/co2");
         shop.sample("b1/co2", "press", 7);
         shop.pass(300);
         assertThat(shop.tuples("b1/co2")).contains("(\"press\", 7)");
-
-        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
-        shop.resume();
-
-        assertThat(shop.tuples("b1/co2")).as("the bag after the resume").contains("(\"press\", 7)");
     }
 
     private void loseAndRestore() {

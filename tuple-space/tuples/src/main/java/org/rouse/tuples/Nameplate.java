@@ -34,6 +34,9 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, a snapshot can tell firmware that under a minute is left of a long hold. */
     public static final int TAKES_SHORT_REMAINDERS = 4;
 
+    /** From this revision on, a snapshot can give firmware its events that never expire. */
+    public static final int TAKES_LASTING_EVENTS = 5;
+
     /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
     public static final int BOARD_POINTS = 32;
 

@@ -86,7 +86,11 @@ final class Joiner {
             }
             int most =
                     switch (points.get(tuple.point()).role()) {
-                        case SENSOR, EVENT -> 0;
+                        case SENSOR -> 0;
+                        case EVENT ->
+                            tuple.level() > 0 || points.get(tuple.point()).expiresMs() > 0
+                                    ? 0
+                                    : RamBudget.TUPLES_A_POINT;
                         case ACTUATOR -> tuple.level() > 0 ? Integer.MAX_VALUE : 1;
                         case SLOT -> tuple.level() > 0 ? 0 : RamBudget.TUPLES_A_POINT;
                     };

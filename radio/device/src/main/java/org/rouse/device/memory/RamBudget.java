@@ -17,7 +17,7 @@ public final class RamBudget {
     public static final int BESIDE_A_SAMPLES_VALUE_BYTES = 18;
 
     // Tuples, holds and locks share one pool. Events fill it least far, so that there is room left to take them.
-    public static final int POOL_FOR_EVENTS_BYTES = 3200;
+    public static final int POOL_FOR_EVENTS_BYTES = DevicePool.FOR_EVENTS_BYTES;
     public static final int POOL_FOR_LOCKS_BYTES = DevicePool.FOR_LOCKS_BYTES;
     public static final int POOL_FOR_READINGS_BYTES = 4096;
     /** A part this small that puts nothing may lock a device that is otherwise unlocked, however full. */

@@ -356,9 +356,20 @@ public final class Sampler {
         int tuples = memory.bag().of(point).size() + memory.heldAt(point);
         if (owesBoot
                 || !fits(event, tuples, RamBudget.POOL_FOR_EVENTS_BYTES)
+                || !passNumbersInUse(point, atUptimeUs)
                 || !number(Kind.READING, point, event, atUptimeUs)) {
             lose(point, atUptimeUs);
         }
+    }
+
+    /** A part names an event by its number alone, and those from a snapshot have an earlier incarnation's. False if there is no room to pass them. */
+    private boolean passNumbersInUse(int point, long atUptimeUs) {
+        while (memory.bag().meets(new Op.RdEvent(point, memory.backlog().newest() + 1))) {
+            if (!number(memory.fitness().sample(), 0, null, atUptimeUs)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Flash has the news at once, so that a power cut cannot take it. */

@@ -26,6 +26,7 @@ import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Nameplate;
@@ -151,7 +152,9 @@ final class DeviceOrders {
         for (Entry entry : context.state().shardBags().entries(device.getName())) {
             int point = Plan.pointIndex(device, entry.tuple().get(0));
             PointSpec.Role role = context.plan().role(device.getName(), entry.tuple());
-            if (role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT) {
+            boolean isKeptEvent =
+                    role == PointSpec.Role.EVENT && DeviceTupleIds.incarnation(entry.id()) != state.incarnation();
+            if (role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT || isKeptEvent) {
                 welcome.addTuples(Welcome.Held.newBuilder()
                         .setPoint(state.indexOnDevice(point))
                         .setId(entry.id())

@@ -35,6 +35,7 @@ import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.JoinSnapshots;
+import org.rouse.shard.state.LastingEvents;
 import org.rouse.shard.state.SkippedReadings;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -270,11 +271,7 @@ public final class Devices implements Cells.Listener {
             context.batteryAdmission().joined(device);
             voteCounter.joined(device);
             earlySamples.remove(device.getName());
-            for (Entry entry : context.state().shardBags().entries(device.getName())) {
-                if (context.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
-                    expiry.removeEvent(device.getName(), entry.id());
-                }
-            }
+            removeEventsThatNoSnapshotCarries(device);
             if (state.fits()) {
                 noteWhatNoSnapshotCarries(device, state);
                 recallThePause(device, state);
@@ -288,6 +285,27 @@ public final class Devices implements Cells.Listener {
             context.wakeups().signal(device.getName());
         }
         orders.welcome(device);
+    }
+
+    private void removeEventsThatNoSnapshotCarries(DeviceSpec device) {
+        String name = device.getName();
+        List<Entry> lasting = context.clusterVersion() >= LastingEvents.FIRST_VERSION
+                ? LastingEvents.of(context.state(), device)
+                : List.of();
+        boolean resumes = context.state().device(name).beforeResume() != null;
+        boolean keeps = resumes && LastingEvents.outlastAResume(context.state(), device);
+        for (Entry entry : context.state().shardBags().entries(name)) {
+            if (context.plan().role(name, entry.tuple()) == PointSpec.Role.EVENT
+                    && !(keeps && lasting.contains(entry))) {
+                expiry.removeEvent(name, entry.id());
+            }
+        }
+        if (resumes && !keeps && !lasting.isEmpty()) {
+            raise(
+                    "overflow",
+                    name,
+                    "it joined again without its waiting events, since it was not found to have them all or cannot be given them");
+        }
     }
 
     private void recallThePause(DeviceSpec device, DeviceState state) {

@@ -30,11 +30,14 @@ import org.rouse.shard.proto.Compared;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.LastingEvents;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
 
 /**
- * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says. Each question is a part
+ * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says, and whether they have its lasting events. Each question is a part
  * that is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
  * A question ends all of its device's earlier parts, so it waits until they have been applied.
  */
@@ -126,6 +129,10 @@ final class DeviceComparison {
         if (item.hasJoin()) {
             giveUp(inquiry, Finding.Kind.BLANK);
         } else if (item.hasVote() && isAsking(device, item.getVote().getNumber())) {
+            // In another incarnation, an event's number may be another event's.
+            inquiry.agrees &= item.getIncarnation()
+                            == context.state().device(device.getName()).incarnation()
+                    || lastingEvents(device).isEmpty();
             answered(inquiry, item.getVote().getAnswer());
         }
     }
@@ -177,7 +184,19 @@ final class DeviceComparison {
                         .build()));
             }
         }
+        for (Entry event : lastingEvents(device)) {
+            questions.add(new Question(DeviceOp.newBuilder()
+                    .setPoint(Plan.pointIndex(device, event.tuple().get(0)))
+                    .setEvent(DeviceTupleIds.sampleNumber(event.id()))
+                    .build()));
+        }
         return questions;
+    }
+
+    private List<Entry> lastingEvents(DeviceSpec device) {
+        return context.clusterVersion() >= LastingEvents.FIRST_VERSION
+                ? LastingEvents.of(context.state(), device)
+                : List.of();
     }
 
     /** Of those that resuming would give it, and a momentary point is given none. */
@@ -243,8 +262,8 @@ final class DeviceComparison {
     private void answered(Inquiry inquiry, Vote.Answer answer) {
         Question whole = inquiry.questions.remove();
         DeviceOp question = whole.op;
-        boolean isOfHolds = question.getEvent() != 0;
         PointSpec point = inquiry.device.getPoints(question.getPoint());
+        boolean isOfHolds = question.getEvent() != 0 && point.getRole() == PointSpec.Role.ACTUATOR;
         boolean endsAHoldUntold = isOfHolds
                 && answer == Vote.Answer.REFUSED
                 && point.getMomentary()
@@ -293,7 +312,17 @@ final class DeviceComparison {
     private void differs(Inquiry inquiry, DeviceOp question) {
         PointSpec point = inquiry.device.getPoints(question.getPoint());
         ValueData asked = question.getCondition().getOperand();
-        if (question.getEvent() != 0) {
+        if (point.getRole() == PointSpec.Role.EVENT) {
+            inquiry.agrees = false;
+            lastingEvents(inquiry.device).stream()
+                    .filter(event -> DeviceTupleIds.sampleNumber(event.id()) == question.getEvent()
+                            && Plan.pointIndex(inquiry.device, event.tuple().get(0)) == question.getPoint())
+                    .forEach(event -> findings.add(Finding.newBuilder()
+                            .setDevice(inquiry.device.getName())
+                            .setPoint(point.getName())
+                            .setStored(Protos.data(event.tuple().get(1)))
+                            .build()));
+        } else if (question.getEvent() != 0) {
             inquiry.agrees = false;
             findHeld(inquiry.device.getName(), point.getName());
         } else if (point.getMomentary() && question.getVerb() == Verb.RD && !asked.equals(point.getInitial())) {
@@ -336,7 +365,8 @@ final class DeviceComparison {
         waiting--;
         agreeing += inquiry.agrees ? 1 : 0;
         String name = inquiry.device.getName();
-        if (context.plan().interlocks().names(name)) {
+        if (context.plan().interlocks().names(name)
+                || !lastingEvents(inquiry.device).isEmpty()) {
             boolean keepsItsHolds = context.state().epoch().droppedHolds().stream()
                     .noneMatch(hold -> hold.getBag().equals(name));
             context.log()

@@ -41,7 +41,7 @@ final class DeviceFacts {
     private DeviceFacts() {}
 
     /**
-     * The device's snapshot takes in its pending parts, and its events went with its flash. Its readings stay until new
+     * The device's snapshot takes in its pending parts, and the events that the leader has not just removed. Its readings stay until new
      * ones come, or a match that never ended would fire again.
      */
     static void join(ShardState state, Joined joined) {
@@ -68,7 +68,8 @@ final class DeviceFacts {
         interruptHolds(state, name, false);
         restMomentary(state, name);
         for (Entry entry : state.shardBags.entries(name)) {
-            if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
+            if (state.factVersion < LastingEvents.FIRST_VERSION
+                    && state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
             }
         }
