@@ -7,6 +7,7 @@ import static org.rouse.shard.recording.TrendSample.TICK_US;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.rouse.shard.proto.TrendTimes.Stretch;
@@ -54,7 +55,7 @@ public final class TrendDates {
                         .thenComparingLong(index -> -length(stretches.get(index))))
                 .forEachOrdered(index -> placed.put(index, place(index, placed)));
         for (int index = 0; index < last; index++) {
-            bridge(stretches.get(index).getUntilTick(), stretches.get(index + 1).getFromTick());
+            bridge(stretches.get(index), stretches.get(index + 1));
         }
     }
 
@@ -99,7 +100,7 @@ public final class TrendDates {
     }
 
     /** Leaves room for the stretches that have yet to be placed beside it. */
-    private Span place(int index, TreeMap<Integer, Span> placed) {
+    private Span place(int index, NavigableMap<Integer, Span> placed) {
         Stretch stretch = stretches.get(index);
         Map.Entry<Integer, Span> earlier = placed.lowerEntry(index);
         Map.Entry<Integer, Span> later = placed.higherEntry(index);
@@ -129,7 +130,9 @@ public final class TrendDates {
     }
 
     /** Between two stretches lie the ends of the first one's holds, and the late readings of the second. Each keeps its distance. */
-    private void bridge(long fromTick, long untilTick) {
+    private void bridge(Stretch first, Stretch second) {
+        long fromTick = first.getUntilTick();
+        long untilTick = second.getFromTick();
         long from = of(fromTick);
         long until = of(untilTick);
         long half = Math.min(untilTick - fromTick, until - from) / 2;
