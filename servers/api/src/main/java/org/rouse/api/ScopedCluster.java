@@ -243,6 +243,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
+    public CompletableFuture<Void> restoreAudit(AuditPage records) {
+        throw denied();
+    }
+
+    @Override
     public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
         throw denied();
     }

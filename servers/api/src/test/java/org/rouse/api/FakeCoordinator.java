@@ -313,6 +313,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> restoreAudit(AuditPage records) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
         return CompletableFuture.failedFuture(new MistakeException("the catalog's leader does not know this request"));
     }

@@ -164,6 +164,9 @@ public interface Coordinator {
     /** Revokes again what a backup says was revoked. It completes as {@link #revokeToken} does. */
     CompletableFuture<Void> restoreRevocations(Revocations revocations, String by);
 
+    /** Adds records to the catalog's audit, from cluster version 5 on. It is safe to repeat. */
+    CompletableFuture<Void> restoreAudit(AuditPage records);
+
     /** Lets the node in. Replicas and leaders then move to it by themselves. */
     CompletableFuture<Void> addCoordinator(String node, String by);
 

@@ -435,6 +435,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> restoreAudit(AuditPage records) {
+        return change(CatalogRequest.newBuilder().setRestoreAudit(records));
+    }
+
+    @Override
     public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
         return change(CatalogRequest.newBuilder().setBy(by).setRestoreRevocations(revocations));
     }

@@ -107,8 +107,10 @@ class LastingAuditTest {
         site.restore(1, backup);
         site.restore(1, backup);
 
-        assertThat(Stream.concat(Stream.of("b1"), cluster.node(1).formerBuildings().stream())
-                        .flatMap(building -> site.audit(1, building).stream())
+        assertThat(Stream.concat(
+                                catalogsAudit().stream(),
+                                Stream.concat(Stream.of("b1"), cluster.node(1).formerBuildings().stream())
+                                        .flatMap(building -> site.audit(1, building).stream()))
                         .sorted(AuditFormat.ORDER))
                 .filteredOn(record -> !record.getBuilding().equals("b1")
                         && !record.hasAlarm()
@@ -178,6 +180,21 @@ class LastingAuditTest {
     }
 
     @Test
+    void theCatalogsRecordsAreRestoredToTheCatalogWhereNothingExpires() {
+        List<AuditRecord> saved = catalogsAudit();
+        List<BackupPiece> backup = site.backUp(1);
+        cluster.startAgainFrom(TestCluster.ADMIN_SECRET);
+
+        site.restore(1, backup);
+        site.restore(1, backup);
+        List.of(1, 2, 3).forEach(site::restart);
+
+        assertThat(saved).isNotEmpty();
+        assertThat(catalogsAudit()).containsAll(saved).doesNotHaveDuplicates();
+        assertThat(site.audit(1, "b1")).doesNotContainAnyElementsOf(saved);
+    }
+
+    @Test
     void aClockThatIsTenYearsAheadExpiresNothing() {
         site.waitS(15);
         commit(300);
@@ -203,6 +220,11 @@ class LastingAuditTest {
         assertThat(files(3, "history-")).hasSizeLessThan(history.size());
         assertThat(files(3, "trends-")).hasSizeLessThan(trends.size());
         assertThat(files(3, "audit-")).containsAll(audit);
+    }
+
+    private List<AuditRecord> catalogsAudit() {
+        return cluster.await(cluster.node(1).audit(AuditQuery.getDefaultInstance()))
+                .getRecordsList();
     }
 
     private List<String> files(int node, String prefix) {

@@ -92,6 +92,7 @@ public final class Catalog implements ReplicatedService {
             if (fact.hasAction()) {
                 recorder.acted(fact.getAction());
             }
+            fact.getAuditRestored().getRecordsList().forEach(audit::add);
             audit.reached(0, index, 0);
             overridden = false;
         } catch (InvalidProtocolBufferException e) {

@@ -30,6 +30,7 @@ import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RevocationGuard;
@@ -147,6 +148,7 @@ final class CatalogLeader {
             case SIGN_OUT -> revoke(request, d -> TokenChanges.withoutSession(d, request.getWarrant()), result);
             case REVOKE_TOKEN -> revokeToken(request, result);
             case REVOKE_CERTIFICATE -> revokeCertificate(request, result);
+            case RESTORE_AUDIT -> change(new Change(0, BARRIER, null, null, request.getRestoreAudit(), result));
             case RESTORE_REVOCATIONS ->
                 revoke(
                         request,
@@ -380,6 +382,9 @@ final class CatalogLeader {
             if (change.site != null) {
                 fact.setSite(change.site);
             }
+            if (change.restored != null) {
+                fact.setAuditRestored(change.restored);
+            }
             if (change.action != null) {
                 int version = ClusterVersions.of(fact.getDirectory());
                 Action action = Reasons.given(change.action, change.action.getWhy(), version);
@@ -549,7 +554,17 @@ final class CatalogLeader {
             UnaryOperator<Directory> edit,
             @Nullable SiteChange site,
             @Nullable Action action,
-            Consumer<Result> logged) {}
+            @Nullable AuditPage restored,
+            Consumer<Result> logged) {
+        Change(
+                long request,
+                UnaryOperator<Directory> edit,
+                @Nullable SiteChange site,
+                @Nullable Action action,
+                Consumer<Result> logged) {
+            this(request, edit, site, action, null, logged);
+        }
+    }
 
     private record Waiter(BooleanSupplier condition, Runnable task) {}
 }

@@ -21,6 +21,7 @@ import org.rouse.messages.proto.StorePage;
 /** Carries the audit into a backup and out of it. A restore only adds to the audit. */
 final class AuditBackups {
     private static final String CATALOG = "";
+    private static final int CATALOG_TAKES_RECORDS_VERSION = 5;
 
     private final Coordinator coordinator;
     private final Set<String> incomplete = Collections.synchronizedSet(new TreeSet<>());
@@ -58,8 +59,8 @@ final class AuditBackups {
     }
 
     /**
-     * Adds the records that the cluster lacks. Only a shard's log takes them, so those of the catalog, and of a building that has no shard here,
-     * go to the host's. Each still names its own building.
+     * Adds the records that the cluster lacks. Those of a building that has no shard here go to the host's, and so do the catalog's before
+     * cluster version 5. Each still names its own building.
      */
     CompletableFuture<?> restore(StorePage page, String host) {
         List<AuditRecord> records = records(page);
@@ -70,8 +71,8 @@ final class AuditBackups {
                 .build();
         String keeper = shards().anyMatch(page.getBuilding()::equals) ? page.getBuilding() : host;
         return ShardBroadcast.insist(() -> strikeKnown(keeper, query, lacking)
-                .thenCompose(struck -> page.getBuilding().equals(CATALOG)
-                        ? strikeKnown(CATALOG, query, lacking)
+                .thenCompose(struck -> records.stream().anyMatch(AuditBackups::isOfTheCatalog)
+                        ? strikeKnown(CATALOG, query, lacking).thenCompose(known -> giveToTheCatalog(lacking))
                         : CompletableFuture.completedFuture(true))
                 .thenCompose(struck -> lacking.isEmpty()
                         ? CompletableFuture.completedFuture(AuditPage.getDefaultInstance())
@@ -79,6 +80,21 @@ final class AuditBackups {
                                 keeper,
                                 ShardRequest.newBuilder()
                                         .setRestoreAudit(AuditPage.newBuilder().addAllRecords(lacking)))));
+    }
+
+    /** In a shard they would expire. */
+    private CompletableFuture<Boolean> giveToTheCatalog(Set<AuditRecord> lacking) {
+        List<AuditRecord> own =
+                lacking.stream().filter(AuditBackups::isOfTheCatalog).toList();
+        return own.isEmpty() || coordinator.clusterVersion() < CATALOG_TAKES_RECORDS_VERSION
+                ? CompletableFuture.completedFuture(false)
+                : coordinator
+                        .restoreAudit(AuditPage.newBuilder().addAllRecords(own).build())
+                        .thenApply(taken -> lacking.removeIf(AuditBackups::isOfTheCatalog));
+    }
+
+    private static boolean isOfTheCatalog(AuditRecord record) {
+        return record.getBuilding().equals(CATALOG);
     }
 
     private CompletableFuture<Boolean> save(
