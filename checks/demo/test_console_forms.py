@@ -53,6 +53,7 @@ class FormsTest(ClusterCase):
                          (19, f"{WEEK}, sat 09:00-12:00", ["13:00-14:00", "off"]))
         self.open_form("settings", "2099-04-01", "Reset h/visiting")
         self.assertRegex(self.confirm(), "committed")
+        self.assertEqual(self.rouse("settings")["settings"][1]["exceptions"], [])
 
     def test_no_form_ends_or_covers_a_hold_that_it_has_not_shown(self):
         self.start_gateways()

@@ -21,12 +21,15 @@ import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Shown;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
@@ -151,6 +154,10 @@ final class TransactionRoutes {
                 .setSubmit(submit)
                 .setMostBytes(
                         submit.getUrgency() == Urgency.SAFETY ? UNRESERVED_SAFETY_BYTES : ScatterGather.USUAL_BYTES);
+        Consumer<ShardReply> tell = reply -> {
+            requireHoldsAt(submit.getUrgency(), reply.getAnswer().getDecision());
+            answer(call, building, reply);
+        };
         coordinator.request(building, request.build(), call.resume(reply -> {
             if (reply.hasAnswer() || reply.hasNeedsBytes()) {
                 metrics.decidedAfter(System.nanoTime() - receivedNs);
@@ -158,11 +165,26 @@ final class TransactionRoutes {
             if (reply.hasNeedsBytes()) {
                 // A few lines may read large tuples. The key keeps their answer until there is room for it.
                 new ScatterGather(coordinator, call, List.of(building), request, reply.getNeedsBytes())
-                        .then(replies -> replies.values().forEach(large -> answer(call, building, large)));
+                        .then(replies -> replies.values().forEach(tell));
             } else {
-                answer(call, building, reply);
+                tell.accept(reply);
             }
         }));
+    }
+
+    /** A key's first try may have been less urgent. Its plain answer would pass for a hold at this priority. */
+    private static void requireHoldsAt(Urgency asked, Decision decision) {
+        Priority wanted = Priority.valueOf(asked.name());
+        for (Op op : decision.getOpsList()) {
+            Priority made = Priority.valueOf(op.getPriority().name());
+            if (op.getVerb() == Verb.HOLD && made.compareTo(wanted) > 0) {
+                throw new Rejection(
+                        Kind.CONFLICT,
+                        "this key has committed already, as " + Protos.text(decision.getTxn())
+                                + ", but at the priority " + made.word() + ". To hold at " + wanted.word()
+                                + ", send only its hold lines under a new key");
+            }
+        }
     }
 
     /** A text, since a generated client sends an empty list for one that it was not given. */

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.api.FakeCoordinator.Asked;
 import org.rouse.client.Transaction;
 import org.rouse.messages.Protos;
@@ -65,6 +67,25 @@ class TransactionRoutesTest extends ApiFixture {
 
         assertThat(second.request())
                 .isEqualTo(first.request().toBuilder().setMostBytes(1_000_000).build());
+        assertThat(answer.get().body()).contains("committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"safety, 409", "normal, 200", "comfort, 200"})
+    void aKeyThatHeldAtALowerPriorityDoesNotPassForAMoreUrgentHold(String priority, int status) throws Exception {
+        var answer = send("admin", "POST", "/v1/transactions?key=k&priority=" + priority, "hold b1/fan (\"speed\", 0)");
+        ShardReply.Builder first = ShardReply.newBuilder();
+        first.getAnswerBuilder()
+                .getDecisionBuilder()
+                .setKey("k")
+                .setOutcome(Outcome.COMMITTED)
+                .addOpsBuilder()
+                .setVerb(Verb.HOLD)
+                .setBag("b1/fan")
+                .setPriority(Urgency.NORMAL);
+        cluster.asked.take().answer(first);
+
+        assertThat(answer.get().statusCode()).isEqualTo(status);
         assertThat(answer.get().body()).contains("committed");
     }
 
