@@ -1,4 +1,4 @@
-# Four seeds had a wrong record, or seemed to
+# Six seeds had a wrong record, or seemed to
 
 `soak` found them in 0.4.0, three with `--rooms`. Only the first was the product's error, and it is mended. The others are **open** errors of the checks.
 
@@ -8,6 +8,7 @@
 | 10201690 | A "may be a repeat" named a sound sensor as unheard. | The rule matched again just after a break, before that sensor had answered. `HonestDoubt` allows this only if the break was real, and a jammed sensor had filled it. The shard could not know. | `MisjudgedRecordsTest` |
 | 10200513 | A `when for 4s` seemed to fire after 2.6 s. | The match had lasted 4.7 s in the room, and 4.1 s since a resume. `MatchTiming` counts from the jammed sensor's rejoining. | None; the seed still fails. |
 | 61400612 | A "may have missed" named a sound sensor as unheard. | A commit took the rule's token 86 ms before that sensor first joined, and it fitted from its first reading. `HonestDoubt` allows for a first join only where it can work out the rule's matches. | `OpenSeedsTest` |
+| 83001702, 83003346 | A rule had more `missed` attempts than the check found matches. | A sensor with a deadband took some 150 samples behind a lock. It reports them all, but holds only 63 to publish, and for a deadband `NoFalseMiss` goes by those. The rooms had 35 and 46 matches, and 31 and 43 are `missed`. | `MisjudgedRecordsTest` |
 
 **Fix** of the first. An outage now keeps the last commit if some alternative had yet to confirm the end of its match. A reading that waited through
 the outage is dated too early, never too late. So if one fits before that end, it may have kept the match up. What follows is then

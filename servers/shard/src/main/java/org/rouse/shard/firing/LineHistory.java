@@ -393,6 +393,11 @@ final class LineHistory {
         unlogged++;
     }
 
+    /** The newest step, which the log does not have yet, may be as early as this. */
+    void mayHaveSteppedAt(long earliestUs) {
+        steps.set(steps.size() - 1, last().lateBy(last().lateByUs + last().atUs - earliestUs));
+    }
+
     void forgetBefore(long atUs) {
         while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
             steps.remove(0);

@@ -127,8 +127,30 @@ final class MatchHistory {
     Long observe(MatchTimeline.Sight sight) {
         Long fromUs = timeline.observe(sight, isSpent);
         isSpent = false;
+        Long changedUs = sight.changedUs();
+        if (fromUs != null
+                && changedUs != null
+                && fromUs - changedUs > MatchTimeline.BLUR_US
+                && context.clusterVersion() >= 4) {
+            for (LineHistory track : timeline.tracks) {
+                if (track.bag().equals(sight.changed())
+                        && track.last().atUs() == fromUs
+                        && hasLostItsPlace(track, changedUs)) {
+                    track.mayHaveSteppedAt(changedUs);
+                }
+            }
+        }
         hasNews |= fromUs != null;
         return fromUs;
+    }
+
+    /** A change from before an edited rule's first steps is put after them, and so after other lines' changes that really followed it. */
+    private boolean hasLostItsPlace(LineHistory track, long changedUs) {
+        return changedUs < track.steps().get(0).atUs()
+                && Lists.any(
+                        timeline.tracks,
+                        other -> !other.bag().equals(track.bag())
+                                && (other.steps().size() > 1 || other.knownFromUs() > changedUs));
     }
 
     @Nullable

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.site.SiteFiles;
 
@@ -146,7 +145,6 @@ class HiddenMatchesTest {
     }
 
     @Test
-    @KnownBug(name = "edit-makes-a-match-of-late-readings", failsWith = "no-false-miss")
     void lateReadingsFromBeforeAnEditMakeNoSureMatchWithALineThatHeldOnlyAfterThem() {
         Stage stage = room("; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
                 .fault("at: 8s, do: jam, target: device a/y, for: 32s")

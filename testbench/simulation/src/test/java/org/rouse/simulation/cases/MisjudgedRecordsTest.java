@@ -74,6 +74,24 @@ class MisjudgedRecordsTest {
         assertThat(played.attempts("vent")).map(Played::story).hasSize(2).noneMatch(story -> story.contains("repeat"));
     }
 
+    @Test
+    @KnownBug(name = "rooms-wrong-record", failsWith = "no-false-miss")
+    void theMatchesInReadingsThatALockedSensorReportedAndNeverPublishedAreTrueMisses() {
+        stage.deadband(0)
+                .actuators("a/fan", "a/gate")
+                .rules("rule vent; when; rd a/x (\"v\", > 4); do; put a/fan (\"v\", 1); end")
+                .fault("at: 900ms, do: jam, target: device a/gate, for: 4s")
+                .request(1_000, "lock", 4_000, "rd a/x (\"v\", 0); put a/gate (\"v\", 1)")
+                .fault("at: 1300ms, do: jam, target: device a/x, for: 6s");
+        for (int change = 1; change <= 100; change++) {
+            stage.sample(1_400 + 20L * change, "a/x", 7 * (change % 2), "");
+        }
+        Played played = stage.playUnjudged(60);
+
+        assertThat(played.attempts("vent")).hasSize(50);
+        assertPassesEveryCheck(played);
+    }
+
     private static void assertPassesEveryCheck(Played played) {
         assertThat(Verifier.verify(played.scenario(), played.record()).violations())
                 .isEmpty();
