@@ -136,11 +136,11 @@ final class ShardLeader {
         home = new Home(context, peers, participant, cells, host::siteMap);
         Watermarks watermarks = new Watermarks(context, cells);
         firings = new Firings(context, home, watermarks, random);
-        controls = new Controls(context, home, firings);
+        bagFeeds = new BagFeeds(context, peers, firings);
+        controls = new Controls(context, home, firings, bagFeeds);
         followUps = new FollowUps(context, home, firings::followedUp);
         holdEndings = new HoldEndings(context, home);
         foreignStarts = new ForeignStarts(context, peers, this::conclude);
-        bagFeeds = new BagFeeds(context, peers, firings);
         clock = new ClockBag(context, participant, firings);
         healthBag = new HealthBag(context, cells, participant, watermarks, controls::bagChanged);
 

@@ -25,6 +25,7 @@ import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.LoopTurns;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.BagFeeds;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.StandingCommands;
@@ -45,10 +46,16 @@ final class ControlLoop extends LoggedRule {
 
     private static final long LONG_AGO_US = Long.MIN_VALUE / 2;
 
+    private static final long LOOK_AGAIN_US = 100_000;
+
+    private final BagFeeds feeds;
     private final String bag;
     private long turnedUs;
     private long steppedUs;
     private long dueUs;
+
+    /** Since when each turn has found a copy of another building's bag frozen. */
+    private @Nullable Long frozenSinceUs;
 
     /** Whether its last turn had nothing to change. The next then counts as one period, however many were left out. */
     private boolean wasIdle;
@@ -66,8 +73,12 @@ final class ControlLoop extends LoggedRule {
     /** What its latest step does. */
     private List<Effect> effects = List.of();
 
-    ControlLoop(LeaderContext context, Home home, long id, Rule rule, String bag) {
+    /** The elapsed time and the integrals that its latest step began with. */
+    private Map<String, Value> given = Map.of();
+
+    ControlLoop(LeaderContext context, Home home, BagFeeds feeds, long id, Rule rule, String bag) {
         super(context, home, id, rule);
+        this.feeds = feeds;
         this.bag = bag;
         long nowUs = context.steadyUs();
         // A restored step has the time of another clock.
@@ -99,6 +110,10 @@ final class ControlLoop extends LoggedRule {
         if (nowUs < dueUs) {
             return;
         }
+        if (awaitsAFeed(nowUs)) {
+            dueUs = nowUs + LOOK_AGAIN_US;
+            return;
+        }
         dueUs = LoopTurns.nextUs(rule, nowUs);
         if (!isBusy()) {
             long mostUs = 2 * rule.period().toNanos() / 1000;
@@ -108,6 +123,17 @@ final class ControlLoop extends LoggedRule {
             Value elapsed = seconds(gapUs > mostUs + LONGEST_FAILOVER_US ? 0 : Math.min(gapUs, mostUs));
             context.agenda().soon(() -> context.agenda().actFor(this::culprit, () -> turn(elapsed)));
         }
+    }
+
+    /** A new leader has yet to hear the other buildings, which must not cost a slow loop a whole period. */
+    private boolean awaitsAFeed(long nowUs) {
+        if (bagsOf(rule.when()).stream().noneMatch(feeds::isFrozen)) {
+            frozenSinceUs = null;
+            return false;
+        }
+        long sinceUs = requireNonNullElse(frozenSinceUs, nowUs);
+        frozenSinceUs = sinceUs;
+        return nowUs - sinceUs < BagFeeds.LOST_AFTER_US;
     }
 
     @Override
@@ -129,17 +155,17 @@ final class ControlLoop extends LoggedRule {
         }
     }
 
-    /** A step that waits for a device must not act after the loop has been switched off. */
+    /** A step that waits for a device must not act after the loop has been switched off, or has lost an input. */
     @Override
     void review() {
         if (isBusy() && !stillWants()) {
-            cancel("its when ended before the decision");
+            cancel("its conditions ended before the decision");
         }
     }
 
     @Override
     public boolean stillWants() {
-        return mayAct() && solve(rule.when(), Map.of()) instanceof Matcher.Solution;
+        return mayAct() && solve(rule.lines(), given) instanceof Matcher.Solution;
     }
 
     @Override
@@ -162,7 +188,8 @@ final class ControlLoop extends LoggedRule {
         }
         List<Tuple> state = rule.watchOnly() ? imagined : tuples(bag);
         List<Line> written = rule.lines();
-        Matcher.Result result = solve(written, LoopTurns.supplied(rule, state, elapsed));
+        given = LoopTurns.supplied(rule, state, elapsed);
+        Matcher.Result result = solve(written, given);
         if (!(result instanceof Matcher.Solution solution)) {
             stall(written, result);
             return;
@@ -204,6 +231,9 @@ final class ControlLoop extends LoggedRule {
         String unmetBag = written.get(index).bag();
         boolean isOff = result instanceof Matcher.Unmet && (index < rule.when().size() || unmetBag == null);
         String why = isOff ? null : obstacle(written, result);
+        if (unmetBag != null && feeds.isFrozen(unmetBag)) {
+            why = "it reads " + Names.building(unmetBag) + ", which is paused or does not answer";
+        }
         if (why != null && !why.equals(stalled)) {
             if (rule.watchOnly()) {
                 recordWatched(Controls.WOULD_HAVE_WAITED + why);
@@ -217,7 +247,7 @@ final class ControlLoop extends LoggedRule {
         stalled = why;
     }
 
-    /** A device that is not healthy, or has yet to be heard after a resumption, meets no line, not even a {@code none}. */
+    /** A device that is not healthy, or has yet to be heard after a resumption, meets no line, not even a {@code none}. Nor does a frozen copy. */
     private Matcher.Result solve(List<Line> lines, Map<String, Value> supplied) {
         List<Line> judged = lines.stream()
                 .takeWhile(line -> !line.is(Line.Verb.NONE)
@@ -237,6 +267,9 @@ final class ControlLoop extends LoggedRule {
     }
 
     private boolean isUnheard(String name, Condition point) {
+        if (feeds.isFrozen(name)) {
+            return true;
+        }
         return context.plan().devices().containsKey(name)
                 && (!isTrusted(name)
                         || (point.only() instanceof Value.Text text

@@ -19,6 +19,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.Setting;
+import org.rouse.shard.firing.BagFeeds;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
@@ -34,6 +35,7 @@ public final class Controls {
     private final LeaderContext context;
     private final Home home;
     private final Firings firings;
+    private final BagFeeds feeds;
     private final Map<String, List<Control>> following = new HashMap<>();
 
     private final Map<String, DerivedBag> derived = new HashMap<>();
@@ -43,10 +45,11 @@ public final class Controls {
 
     private final PriorityQueue<ControlLoop> loops = new PriorityQueue<>(Comparator.comparingLong(ControlLoop::dueUs));
 
-    public Controls(LeaderContext context, Home home, Firings firings) {
+    public Controls(LeaderContext context, Home home, Firings firings, BagFeeds feeds) {
         this.context = context;
         this.home = home;
         this.firings = firings;
+        this.feeds = feeds;
     }
 
     public void followPlan() {
@@ -74,7 +77,8 @@ public final class Controls {
                 keep.accept(
                         List.of(id),
                         () -> rule.isLoop()
-                                ? new ControlLoop(context, home, id, rule, requireNonNull(loopBags.get(rule.name())))
+                                ? new ControlLoop(
+                                        context, home, feeds, id, rule, requireNonNull(loopBags.get(rule.name())))
                                 : new WatchingRule(context, home, id, rule));
             }
         });

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,10 @@ import org.rouse.shard.state.ShardBags;
  */
 public final class BagFeeds {
     private static final long RENEW_EVERY_US = 250_000;
+
+    /** A building that only changes its leader answers again sooner. */
+    public static final long LOST_AFTER_US = 5_000_000;
+
     private final LeaderContext context;
     private final ShardSender peers;
     private final Firings firings;
@@ -39,6 +44,9 @@ public final class BagFeeds {
     private final Set<String> unanswered = new HashSet<>();
     /** The buildings whose last page this shard has yet to commit. */
     private final Set<String> storingAPage = new HashSet<>();
+
+    /** When each building that is not halted last fed this leader. */
+    private final Map<String, Long> fedUs = new HashMap<>();
 
     private long renewedUs = Long.MIN_VALUE / 2;
 
@@ -54,6 +62,15 @@ public final class BagFeeds {
         if (!context.plan().imported().isEmpty()) {
             context.ticker().within(renewedUs + RENEW_EVERY_US - context.steadyUs());
         }
+    }
+
+    /** Whether the bag is a copy that may be of any age, since its building is halted, as by a pause, or does not answer. */
+    public boolean isFrozen(String bag) {
+        if (!context.plan().imports(bag)) {
+            return false;
+        }
+        Long atUs = fedUs.get(Names.building(bag));
+        return atUs == null || context.steadyUs() - atUs > LOST_AFTER_US;
     }
 
     private void renew() {
@@ -144,6 +161,11 @@ public final class BagFeeds {
     }
 
     public void feed(String building, PeerMessage message) {
+        if (message.getIsHalted()) {
+            fedUs.remove(building);
+        } else {
+            fedUs.put(building, context.steadyUs());
+        }
         take(building, message);
         if (context.state().followedTo(building) >= message.getFeed().getCursor()) {
             firings.watermarks.fed(
@@ -260,6 +282,7 @@ public final class BagFeeds {
     private void send(String follower, Feed.Builder feed, PeerMessage.Builder message) {
         feed.setCursor(context.state().shardBags().feed().cursor());
         followers.put(follower, feed.getCursor());
+        message.setIsHalted(context.halted() != null);
         context.log()
                 .afterCommit(() -> peers.send(follower, message.setFeed(feed.setSentSteadyUs(context.steadyUs()))));
     }

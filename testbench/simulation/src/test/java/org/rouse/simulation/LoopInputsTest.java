@@ -1,0 +1,89 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+
+/** A loop moves nothing on an input that no longer holds, or that it cannot see. */
+class LoopInputsTest {
+    private static final String PLACE = "bag b1/purges";
+    private static final String COUNT = "; do; rd b2/valve ('open', ?n); put b2/valve ('open', ?n + 1); end";
+
+    private final Workshop shop;
+
+    LoopInputsTest(@TempDir Path folder) throws IOException {
+        shop = new Workshop(folder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rd b1/co2 ('ppm', _)", "none b1/co2 ('ppm', > 900)", "if avg of b1/co2 ('ppm') < 900"})
+    void aWaitingStepEndsWhenItsSensorFails(String input) {
+        keepAStepWaiting(input);
+
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.FAULT, true);
+        shop.pass(5);
+        commit("release b1/fan ('speed')");
+
+        assertThat(shop.moves()).doesNotContain("b1/fan 80", "b1/lamp 1");
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.FAULT, false);
+        shop.pass(15);
+        assertThat(shop.moves()).contains("b1/fan 80", "b1/lamp 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {800, 950})
+    void aWaitingStepEndsOnlyIfANewReadingFailsItsConditions(int ppm) {
+        keepAStepWaiting("rd b1/co2 ('ppm', ?ppm); if ?ppm < 900");
+
+        shop.sample("b1/co2", "ppm", ppm);
+        commit("release b1/fan ('speed')");
+
+        assertThat(shop.moves().contains("b1/fan 80")).isEqualTo(ppm < 900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"if avg of b1/co2 ('ppm') < 900", "rd b1/hours (true)", "none b1/notes (_)"})
+    void aLoopRestsWhileABuildingThatItReadsIsPaused(String input) {
+        apply("schedule b1/hours holds 'mon-sun 00:00-24:00'\nrule r; every 5s; when; " + input + COUNT);
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "works"));
+        shop.pass(10);
+        List<String> before = shop.tuples("b2/valve");
+
+        shop.pass(30);
+
+        assertThat(shop.moves()).contains("b2/valve 1");
+        assertThat(shop.tuples("b2/valve")).isEqualTo(before);
+        shop.resume();
+        assertThat(shop.tuples("b2/valve")).isNotEqualTo(before);
+    }
+
+    @Test
+    void aFirstTurnWaitsToHearTheOtherBuilding() {
+        apply("rule r; every 1h; when; none b1/notes (_)" + COUNT);
+
+        assertThat(shop.moves()).containsOnlyOnce("b2/valve 1");
+    }
+
+    private void keepAStepWaiting(String input) {
+        apply("rule r; every 1s; deadline 25s; when; rd b1/notes (1); do; " + input
+                + "; put b1/fan ('speed', 80); put b1/lamp ('on', 1); end");
+        commit("hold b1/fan ('speed', 0)");
+        commit("put b1/notes (1)");
+    }
+
+    private void apply(String rule) {
+        shop.apply(shop.edited(PLACE, rule.replace('\'', '"') + "\n" + PLACE));
+    }
+
+    private void commit(String lines) {
+        shop.commit(lines.replace('\'', '"'));
+    }
+}
