@@ -6,6 +6,10 @@
 
 **Cause.** That a write was accepted reaches the disk only at its read-back, or [at a silence](bug-modbus-restarts-a-fan-stopped-in-silence.md). After a restart before either, the old value looks like a lost write.
 
-**Still open.** No fix has been tried. Storing every accepted write as what was left in the register is not enough: after a quick restart, feedback that is still on its way would be an override. The record must also bring back the wait for the read-back.
+**Fix.** The gateway's file notes a write as soon as it is accepted. A restart brings back the wait for its read-back, which counts from the first reading. Any other value after that is an override. Storing the write as what stands was passed over: after a quick restart, feedback that is still on its way would be an override.
 
-**Test.** The case of this name in `checks/bugs` is expected to show it.
+**Cost.** One more sync for each accepted write. The file has a new field, which 0.4.0 ignores.
+
+**Limit.** A gateway that dies before the answer is on its disk, or that loses its disk before the read-back, cannot tell a write that was never sent from one that was made and undone. It makes the write, as after [a lost answer](bug-modbus-restarts-a-fan-stopped-in-silence.md).
+
+**Test.** `OverrideTest.aStopWhileTheGatewayIsDownAfterAnAcceptedWriteIsNotUndone`, and the case of this name in `checks/bugs`.

@@ -8,7 +8,8 @@
 
 **Fix.** The bridge notices, as [a coordinator does](bug-frozen-coordinator-replays-admin-orders.md), that it has stood still for over 5 s. Whatever then comes on that connection is answered `unavailable`, and it makes a new one.
 
-**Cost.** Orders in the 2 to 3 s until then must be published again. An order that a failing link holds up can still be as late as the keep-alive allows, which is 20 s: MQTT dates no message.
+An order that a failing link held up could still be as late as the keep-alive allows, which is 20 s. MQTT dates no message, but one connection keeps its order. So the bridge makes a round trip each second, by unsubscribing from an unused topic, and an order's 5 s count from when the last answered one was sent. Time in the broker's own queue is not seen.
 
-**Test.** `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill`.
-`anOrderThatASilentLinkHasHeldUpIsNotRun` shows what is still open, and is expected to fail.
+**Cost.** Orders in the 2 to 3 s after a pause must be published again. The bridge sends one more small packet a second, and an order may wait a second less for its turn.
+
+**Test.** `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill` and `anOrderThatASilentLinkHasHeldUpIsNotRun`.

@@ -8,6 +8,8 @@
 
 **Fix.** A new name with the host, unit and registers of a device that leaves the site is a rename, as [for BACnet](bug-bacnet-rename-leaves-an-override.md).
 
-**Still open.** An edit that also changes the registers or objects, the gateway or the building makes a new device. No fix for that has been tried.
+Any other edit that gives a driven register or object to a point that starts afresh is refused while that point has an `initial` value (`DrivenOutputs`). That covers another building, a renamed point, and a new name together with new registers. Without the value, the equipment runs on as it is. Carrying the command along was passed over, since each building has a log of its own.
 
-**Test.** `ModbusLimitsTest.aFanThatIsRenamedWithoutAHardwareIdRunsOn`. `aFanThatIsRenamedIntoAnotherBuildingRunsOn` is expected to fail.
+**Cost.** Such an edit, or its rollback, needs `initial` emptied first. A new name together with a new host cannot be told from new equipment, and still needs a `hardware_id`.
+
+**Test.** `ModbusLimitsTest.aFanThatIsRenamedWithoutAHardwareIdRunsOn` and `anEditThatWouldWriteItsInitialValueToARunningFanIsRefused`.

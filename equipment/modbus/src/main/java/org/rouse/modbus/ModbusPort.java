@@ -37,6 +37,7 @@ final class ModbusPort implements Port {
     /** Where each point that can be read is read. */
     private final Map<Integer, Register> sources = new HashMap<>();
 
+    private final Map<Integer, List<Integer>> lastWords = new HashMap<>();
     private final BridgeQueue.Unit unit;
     private final Loop loop;
     /** The function that each point was last written by. */
@@ -103,9 +104,10 @@ final class ModbusPort implements Port {
                         Map<Integer, Value> values = new HashMap<>();
                         for (int point : batch) {
                             int from = source(point).address() - start.address();
-                            Value value = source(point)
-                                    .decode(done.words()
-                                            .subList(from, from + source(point).width()));
+                            List<Integer> words = List.copyOf(done.words()
+                                    .subList(from, from + source(point).width()));
+                            lastWords.put(point, words);
+                            Value value = source(point).decode(words);
                             values.put(point, requireNonNullElse(value, Equipment.NOT_A_NUMBER));
                         }
                         then.accept(new Readings(values));
@@ -170,7 +172,7 @@ final class ModbusPort implements Port {
         return proven.getOrDefault(point, untried.getOrDefault(point, likely));
     }
 
-    /** Function 6 takes a wide value a word at a time, from the one with this index on. The last answer comes with how many words were taken before it. */
+    /** Function 6 takes a wide value a word at a time, of which {@code index} are done. The last answer comes with how many words were taken before it. */
     private void write(
             int point, Function function, List<Integer> words, int index, long untilUs, ObjIntConsumer<Answer> then) {
         Register register = registers.get(point);
@@ -182,10 +184,15 @@ final class ModbusPort implements Port {
                     answer -> then.accept(answer, 0));
             return;
         }
-        ask(ModbusRequest.writeSingle(table, register.address() + index, words.get(index)), untilUs, answer -> {
+        int word = register.writingOrder(lastWords.getOrDefault(point, words), words)
+                .get(index);
+        ask(ModbusRequest.writeSingle(table, register.address() + word, words.get(word)), untilUs, answer -> {
             if (isAccepted(answer) && index + 1 < words.size()) {
                 write(point, function, words, index + 1, loop.nowUs() + timeoutUs(), then);
             } else {
+                if (isAccepted(answer)) {
+                    lastWords.put(point, words);
+                }
                 then.accept(answer, index);
             }
         });

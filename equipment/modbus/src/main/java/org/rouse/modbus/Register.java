@@ -5,6 +5,8 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +44,18 @@ record Register(
 
     boolean isFloat() {
         return spec.getFormat() == Format.FLOAT32 || spec.getFormat() == Format.FLOAT64;
+    }
+
+    /** Whether a counter with this reading is in the last 256th of what the register holds. */
+    boolean isAboutToWrap(Value reading) {
+        int bits =
+                switch (spec.getFormat()) {
+                    case INT16, INT32, INT64 -> WORD_BITS * width() - 1;
+                    default -> WORD_BITS * width();
+                };
+        return !isFloat()
+                && reading instanceof Value.Decimal count
+                && raw(count.number()).doubleValue() >= Math.scalb(255.0 / 256, bits);
     }
 
     /** The register that shows this point's value: its feedback, or itself. Null if it is write-only. */
@@ -120,20 +134,61 @@ record Register(
                                         && shown.isWithin(lastPlaces(number).add(tolerance()), number)));
     }
 
-    /** Whether the reading has the first words of the value and the last ones of {@code before}, as function 6 leaves them when it breaks off. */
+    /**
+     * The order in which function 6 replaces these words: from the first or from the last, whichever keeps the mixes on the way nearer to the
+     * point's range, and then nearer to the two values.
+     */
+    List<Integer> writingOrder(List<Integer> before, List<Integer> written) {
+        if (!(decode(before) instanceof Value.Decimal from) || !(decode(written) instanceof Value.Decimal to)) {
+            return orders().get(0);
+        }
+        BigDecimal lower = from.number().min(to.number());
+        BigDecimal upper = from.number().max(to.number());
+        return Collections.min(
+                orders(),
+                Comparator.comparingDouble((List<Integer> order) -> excess(mixes(before, written, order), min, max))
+                        .thenComparingDouble(order -> excess(mixes(before, written, order), lower, upper)));
+    }
+
+    /** Whether the reading has some words of the value and the others of {@code before}, as function 6 leaves them when it breaks off. */
     boolean isHalfWritten(Value shown, Value before, Value value) {
         if (width() == 1 || spec.getFunction() == RegisterSpec.Function.MULTIPLE) {
             return false;
         }
         List<Integer> written = encode(value);
-        List<Integer> words = new ArrayList<>(encode(before, 0));
-        for (int index = 0; index < width() - 1; index++) {
+        return !shown.equals(decode(written))
+                && orders().stream()
+                        .flatMap(order -> mixes(encode(before, 0), written, order).stream())
+                        .anyMatch(mix ->
+                                decode(mix) instanceof Value.Decimal half && shown.isWithin(lastPlaces(half), half));
+    }
+
+    private List<List<Integer>> orders() {
+        List<Integer> forward = IntStream.range(0, width()).boxed().toList();
+        return List.of(
+                forward, forward.stream().sorted(Comparator.reverseOrder()).toList());
+    }
+
+    /** What the register has after each word but the last. */
+    private static List<List<Integer>> mixes(List<Integer> before, List<Integer> written, List<Integer> order) {
+        List<List<Integer>> mixes = new ArrayList<>();
+        List<Integer> words = new ArrayList<>(before);
+        for (int index : order.subList(0, order.size() - 1)) {
             words.set(index, written.get(index));
-            if (decode(words) instanceof Value.Decimal half && shown.isWithin(lastPlaces(half), half)) {
-                return !shown.equals(decode(written));
-            }
+            mixes.add(List.copyOf(words));
         }
-        return false;
+        return mixes;
+    }
+
+    /** How far the worst of the mixes lies outside the bounds. */
+    private double excess(List<List<Integer>> mixes, @Nullable BigDecimal lower, @Nullable BigDecimal upper) {
+        return mixes.stream()
+                .mapToDouble(mix -> decode(mix) instanceof Value.Decimal value
+                                && ReadbackCheck.within(value, lower, upper) instanceof Value.Decimal nearest
+                        ? value.number().subtract(nearest.number()).abs().doubleValue()
+                        : Double.POSITIVE_INFINITY)
+                .max()
+                .orElse(0);
     }
 
     /** By how much two readings of a float may differ and be the same number. */

@@ -45,6 +45,11 @@ record RegisterGauge(Register register) implements ReadbackCheck {
                 && !register.isFloat();
     }
 
+    @Override
+    public boolean isAboutToWrap(Value reading) {
+        return register.isAboutToWrap(reading);
+    }
+
     private BigDecimal step() {
         return ((Value.Decimal) Protos.value(register.spec().getScale()))
                 .number()

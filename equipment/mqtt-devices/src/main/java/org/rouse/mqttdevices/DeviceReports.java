@@ -20,6 +20,7 @@ import org.rouse.tuples.Value;
  *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value may be an echo
  *       until a report has another, or shows that the bridge keeps no state by lacking the field. A counter that falls is no echo.
  *   <li>From a bridge that says that it repeats a cache, a field counts only if it differs from that of the message before.
+ *   <li>After a gap, a message that is no report but may be newer than the last ends each sensor's reading that it contradicts.
  * </ol>
  */
 final class DeviceReports {
@@ -75,7 +76,7 @@ final class DeviceReports {
         previous = null;
         Map<Integer, Value> earlier = message.followsGap() ? Map.of() : justBefore;
         justBefore = Map.of();
-        if (message.retained()) {
+        if (message.retained() && reported.isEmpty()) {
             return Kind.REPEAT;
         }
         if (message.payload().size() > LARGEST_REPORT_BYTES) {
@@ -86,6 +87,10 @@ final class DeviceReports {
         ReportStamp stamp = spec.getStamp().isEmpty() || stamped.isMissingNode() || stamped.isNull()
                 ? null
                 : ReportStamp.of(stamped, spec.getStamp());
+        if (message.retained()) {
+            endWhatIsContradicted(stamp, values(root));
+            return Kind.REPEAT;
+        }
         previous = stamp == null ? before : stamp;
         Map<Integer, Value> values = values(root);
         Kind kind;
@@ -110,6 +115,9 @@ final class DeviceReports {
             kind = Kind.FIRST;
         } else {
             kind = noteEchoes(values);
+        }
+        if (kind == Kind.FIRST && before == null) {
+            endWhatIsContradicted(stamp, values);
         }
         justBefore = values;
         if (stamp != null) {
@@ -163,6 +171,18 @@ final class DeviceReports {
         boolean isOld =
                 stamp.isTime() && newest != null && stamp.number() < newest.number() && !stamp.isPresent(wallUs);
         return stamp.number() > before.number() && !isOld;
+    }
+
+    private void endWhatIsContradicted(@Nullable ReportStamp stamp, Map<Integer, Value> values) {
+        boolean mayBeNewer = stamp == null || newest == null
+                ? spec.getStamp().isEmpty()
+                : stamp.isTime() ? stamp.number() > newest.number() : !stamp.equals(newest);
+        if (mayBeNewer) {
+            reported.entrySet()
+                    .removeIf(each -> !fields.get(each.getKey()).isActuator()
+                            && values.containsKey(each.getKey())
+                            && !each.getValue().value.equals(values.get(each.getKey())));
+        }
     }
 
     private Kind believe(Map<Integer, Value> values) {

@@ -63,9 +63,16 @@ final class ZigbeeSettings {
             boolean usual = config.path("device_options").path("optimistic").asBoolean(true);
             boolean caches = config.path("advanced").path("cache_state").asBoolean();
             Map<String, Stated> byName = new HashMap<>();
+            // A command to a group is echoed for its members too, and the settings do not say who those are.
+            boolean aGroupEchoes = false;
+            for (JsonNode group : config.path("groups")) {
+                boolean echoes = group.path("optimistic").asBoolean(true);
+                aGroupEchoes |= echoes;
+                byName.put(group.path("friendly_name").asText(), new Stated(echoes, false, caches));
+            }
             for (JsonNode device : config.path("devices")) {
                 boolean echoes = device.path("optimistic").asBoolean(usual);
-                byName.put(device.path("friendly_name").asText(), new Stated(echoes, !echoes, caches));
+                byName.put(device.path("friendly_name").asText(), new Stated(echoes, !echoes && !aGroupEchoes, caches));
             }
             if (!byName.isEmpty()) {
                 stated.put(base, byName);

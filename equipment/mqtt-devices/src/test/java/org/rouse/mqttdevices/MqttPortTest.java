@@ -208,6 +208,29 @@ class MqttPortTest {
         assertThat(receivers).isEmpty();
     }
 
+    @Test
+    void aNewerRetainedMessageAfterAnOutageEndsTheReadingsThatItContradicts() {
+        publish("{'n':1}", "{'n':2,'t':21,'state':'ON'}");
+        requireNonNull(receivers.get("one"))
+                .received("{\"n\":3,\"t\":5,\"state\":\"ON\"}".getBytes(UTF_8), true, ++connections);
+        clock.advance(TopicInbox.TURN_US);
+
+        assertThat(read()).isEqualTo("{1=\"NaN\", 2=true}");
+    }
+
+    @Test
+    void theEchoOfACommandToAZigbeeGroupIsNoReportOfItsMember() {
+        DeviceSpec.Builder device = device("z/valve").toBuilder();
+        device.getMqttBuilder().setCommandTopic("z/valve/set");
+        Port valve = adapter.connect(device.build());
+        publishOn(
+                "z/bridge/info",
+                "{'config':{'groups':{'1':{'friendly_name':'all'}},'devices':{'0x1':{'friendly_name':'valve','optimistic':false}}}}");
+        publishOn("z/valve", "{'n':1}", "{'n':2,'a':{'level':[0,10]}}", "{'n':2,'a':{'level':[0,80]}}");
+
+        assertThat(read(valve)).contains("0=10");
+    }
+
     private Port behindACache(PointSpec.Role firstPoint) {
         DeviceSpec.Builder device = device("z/fridge").toBuilder();
         device.getPointsBuilder(0).setRole(firstPoint);

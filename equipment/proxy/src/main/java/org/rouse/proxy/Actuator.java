@@ -41,6 +41,8 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
 
     private static final int PROMPT_TRIES = 3;
     private static final long LONG_AGO = Long.MIN_VALUE;
+    /** The end of a wait for a read-back that begins with the first reading after a start. */
+    private static final long UNTIMED = Long.MIN_VALUE + 1;
 
     /** The value of a tuple in the point's priority array. One that {@code endsHold} came to the top as a timed hold ran out. */
     record Command(long tuple, Value value, boolean endsHold) {
@@ -125,9 +127,17 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
 
     /** After a start or a join, when a value that stands is not written again. */
     Actuator resume(Command next) {
+        if (state instanceof Taken taken && taken.wasUnwatched && wanted != null && wanted.value.equals(next.value)) {
+            return new Actuator(next, stood, inDoubt, state);
+        }
         return stood != null && standsAt(next.value)
                 ? new Actuator(next, new Stood(next, stood.shown), inDoubt, state)
                 : want(next);
+    }
+
+    /** After a start, for a write that was accepted before it. Somebody may have undone that write, so it is not made again. */
+    Actuator awaiting(Value accepted) {
+        return new Actuator(Command.of(accepted), stood, inDoubt, new Taken(UNTIMED, true, true));
     }
 
     /** Where Rouse's commands are kept apart, whatever is there before its first is somebody else's. */
@@ -232,6 +242,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     }
 
     Actuator saw(Point point, Seen seen) {
+        if (state instanceof Taken taken && taken.untilUs == UNTIMED) {
+            long waitUs = point.reading() == Reading.FEEDBACK ? SLOW_READ_BACK_US : READ_BACK_US;
+            return in(new Taken(seen.atUs + waitUs, taken.isLastTry, true)).saw(point, seen);
+        }
         Value value = seen.value;
         if (isTorn(point, value)) {
             return new Actuator(wanted, new Stood(Command.of(value), value), inDoubt, owedAgain());

@@ -193,7 +193,26 @@ final class Commits {
     }
 
     void joined() {
-        onceOnDisk(List.of(), () -> outputs.resume(wanted(), command -> false));
+        onceOnDisk(List.of(), () -> {
+            outputs.resume(wanted(), command -> false);
+            List.copyOf(outputs.unsettled().keySet()).forEach(this::clearIfAsCommanded);
+        });
+    }
+
+    /** The disk hangs. Slots that a controller has lost get back what the disk has already, so they need not wait for it. */
+    void refillWithoutTheDisk() {
+        boolean onlyRefills = !outputs.unsettled().isEmpty()
+                && outputs.unsettled().entrySet().stream()
+                        .allMatch(each -> each.getValue().state() instanceof Actuator.Owed owed
+                                && owed.past() instanceof Actuator.TakenBack
+                                && equipment
+                                        .point(each.getKey())
+                                        .readbackCheck()
+                                        .vacancy()
+                                        .isPresent());
+        if (onlyRefills && open.isEmpty() && unwritten.isEmpty()) {
+            outputs.outrunTheDisk();
+        }
     }
 
     /** Nothing that is under way goes on. */
@@ -233,6 +252,18 @@ final class Commits {
             if (!memory.holds().all().contains(hold)) {
                 ranOut(hold);
             }
+        }
+    }
+
+    /** An override that is only presumed raises no alarm if the last reading shows the command. */
+    private void clearIfAsCommanded(int point) {
+        Command wanted = outputs.at(point).wanted();
+        Equipment.Point mapped = equipment.point(point);
+        if (wanted != null && outputs.at(point).state() instanceof Actuator.Changed changed && changed.request() == 0) {
+            driver.reading(point)
+                    .filter(reading -> mapped.readbackCheck().shows(reading, wanted.value()))
+                    .ifPresent(reading -> outputs.change(
+                            point, output -> output.saw(mapped, new Actuator.Seen(reading, loop.nowUs(), 0))));
         }
     }
 

@@ -39,6 +39,11 @@ public final class OutputRecords {
                 .setOverridden(isOverridden)
                 .addAllCovered(covered.stream().map(Protos::data).toList())
                 .addAllMayShow(mayShow.distinct().map(Protos::data).toList());
+        if (wanted != null
+                && output.state() instanceof Actuator.Taken
+                && point.readbackCheck().vacancy().isEmpty()) {
+            record.setAccepted(Protos.data(wanted.value()));
+        }
         Stood stood = output.lastLeft();
         if (stood != null) {
             record.setValue(Protos.data(stood.command().value()))
@@ -90,6 +95,11 @@ public final class OutputRecords {
     }
 
     static Actuator restored(WrittenOutputs.Output record) {
+        Actuator output = asItLastStood(record);
+        return record.hasAccepted() ? output.awaiting(Protos.value(record.getAccepted())) : output;
+    }
+
+    private static Actuator asItLastStood(WrittenOutputs.Output record) {
         List<Value> inDoubt =
                 record.getMayShowList().stream().map(Protos::value).distinct().toList();
         if (!record.hasValue()) {

@@ -55,6 +55,16 @@ public interface ReadbackCheck {
         return false;
     }
 
+    /** Whether the value means anything to the point. A fraction is none of a list of states. */
+    default boolean isMeaningful(Value command) {
+        return true;
+    }
+
+    /** Whether a counter that falls from this reading may only have run over. */
+    default boolean isAboutToWrap(Value reading) {
+        return false;
+    }
+
     static Value within(Value value, @Nullable BigDecimal min, @Nullable BigDecimal max) {
         if (!(value instanceof Value.Decimal decimal)) {
             return value;

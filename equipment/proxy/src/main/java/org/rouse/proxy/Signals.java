@@ -77,7 +77,9 @@ final class Signals {
         Value before = last.put(point, value);
         boolean restarted = before != null
                 && switch (kindOf(point)) {
-                    case UPTIME -> number(value).compareTo(number(before)) < 0;
+                    case UPTIME ->
+                        number(value).compareTo(number(before)) < 0
+                                && !equipment.point(point).readbackCheck().isAboutToWrap(before);
                     case RESTARTS -> !value.equals(before);
                     default -> false;
                 };

@@ -149,6 +149,10 @@ final class WiredDevice {
                 voter.raiseFloor(member.getFloor());
                 logged(member.getLoggedSample());
             }
+            if (memory.isBlank() && member.getIncarnation() > 1 && member.getOutputsIn() == 0) {
+                // A new cluster has it from a backup, which does not say who has had the equipment since.
+                outputs.adoptIfUnknown();
+            }
             talk.startOver();
         });
     }
@@ -319,7 +323,7 @@ final class WiredDevice {
 
     /** What the voter cannot know. */
     private Answer answerOfTheEquipment(Prepare prepare, List<Op> ops) {
-        if (readsWhatCannotStand(ops) || ops.stream().anyMatch(this::movesWhatIsPinned)) {
+        if (readsWhatCannotStand(ops) || ops.stream().anyMatch(this::cannotBeCarriedOut)) {
             return Answer.NOK;
         }
         if (!getsPastTheOverride(ops)) {
@@ -345,8 +349,11 @@ final class WiredDevice {
                         .anyMatch(tuple -> !memory.points().get(op.point()).takes(tuple.value())));
     }
 
-    private boolean movesWhatIsPinned(Op op) {
+    private boolean cannotBeCarriedOut(Op op) {
         Value value = op instanceof Op.Put put ? put.value() : op instanceof Op.Hold hold ? hold.value() : null;
+        if (value != null && !equipment.point(op.point()).readbackCheck().isMeaningful(value)) {
+            return true;
+        }
         return op.writes() && outputs.reports().isPinnedAgainst(op.point(), equipment.rankOf(op), value);
     }
 
@@ -393,7 +400,9 @@ final class WiredDevice {
                     mayWriteSoon,
                     !outputs.lines().isEmpty());
         }
-        if (!store.hangs()) {
+        if (store.hangs()) {
+            commits.refillWithoutTheDisk();
+        } else {
             talk.speak(nonce);
         }
         journal.flush();

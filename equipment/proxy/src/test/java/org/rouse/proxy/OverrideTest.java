@@ -52,6 +52,47 @@ class OverrideTest {
         assertStopped();
     }
 
+    @ParameterizedTest
+    @CsvSource({"FEEDBACK, 1", "FEEDBACK, 2", "DIRECT, 1", "DIRECT, 2"})
+    void aStopWhileTheGatewayIsDownAfterAnAcceptedWriteIsNotUndone(Equipment.Reading reading, int restarts) {
+        long start = killBeforeTheReadBack(reading);
+        for (int count = 0; count < restarts; count++) {
+            rig.restart();
+            rig.pass(1_000);
+        }
+        rig.pass(30_000);
+
+        assertStopped();
+        assertThat(rig.isApplied(start)).isFalse();
+        rig.handBack();
+        rig.pass(2_000);
+        assertThat(rig.isApplied(start)).isTrue();
+    }
+
+    @Test
+    void aStopIsNotUndoneByANewClusterAndAGatewayWithoutFiles() {
+        stopAtThePanel();
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.member.clearOutputs().clearOutputsIn().setIncarnation(5);
+        rig.restartWithBlankFlash();
+        rig.pass(30_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void feedbackThatIsStillOnItsWayAfterARestartIsNoOverride() {
+        long start = killBeforeTheReadBack(Equipment.Reading.FEEDBACK);
+        rig.restart();
+        rig.pass(5_000);
+        assertThat(rig.member.getOverridden()).isFalse();
+
+        rig.registers[SPEED] = 60;
+        rig.pass(1_000);
+        assertThat(rig.isApplied(start)).isTrue();
+        assertThat(rig.writes).isEmpty();
+    }
+
     @Test
     void nothingElseIsWrittenWhileTheDriveShowsAnotherValueThanItTook() {
         rig.perform(put(RUN, 1));
@@ -376,5 +417,19 @@ class OverrideTest {
     private void assertStopped() {
         assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
         assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    /** The stopped fan accepts 60, and still shows 0. */
+    private long killBeforeTheReadBack(Equipment.Reading reading) {
+        rig.readings[SPEED] = reading;
+        rig.restart();
+        rig.pass(1_000);
+        rig.perform(put(SPEED, 0));
+        rig.afterWrite = () -> rig.registers[SPEED] = 0;
+        long start = rig.perform(put(SPEED, 60));
+        rig.kill();
+        rig.afterWrite = () -> {};
+        rig.writes.clear();
+        return start;
     }
 }

@@ -1,10 +1,9 @@
 package org.rouse.messages;
 
 import com.google.protobuf.Message;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.rouse.messages.proto.BacnetObjectSpec;
 import org.rouse.messages.proto.BacnetSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
@@ -37,17 +36,27 @@ public final class WiredSpecs {
 
     /** What wired equipment is known by under any name: the objects in which it has slots, or its registers. */
     public static Set<Place> places(DeviceSpecOrBuilder device) {
+        Map<String, Place> byPoint = placesByPoint(device);
+        device.getBacnet().getObjectsList().stream()
+                .filter(object -> !object.getCommandable())
+                .forEach(object -> byPoint.remove(object.getPoint()));
+        return Set.copyOf(byPoint.values());
+    }
+
+    /** Of every point that is a register or an object. */
+    public static Map<String, Place> placesByPoint(DeviceSpecOrBuilder device) {
         BacnetSpec bacnet = device.getBacnet();
         ModbusSpec modbus = device.getModbus();
         String unit = modbus.getHost() + ":" + modbus.getPort() + " " + modbus.getUnit();
-        return Stream.concat(
-                        bacnet.getObjectsList().stream()
-                                .filter(BacnetObjectSpec::getCommandable)
-                                .map(object -> new Place(
-                                        Integer.toString(bacnet.getDevice()), object.getType(), object.getInstance())),
-                        modbus.getRegistersList().stream()
-                                .map(register -> new Place(unit, register.getTableValue(), register.getAddress())))
-                .collect(Collectors.toSet());
+        Map<String, Place> byPoint = new HashMap<>();
+        bacnet.getObjectsList()
+                .forEach(object -> byPoint.put(
+                        object.getPoint(),
+                        new Place(Integer.toString(bacnet.getDevice()), object.getType(), object.getInstance())));
+        modbus.getRegistersList()
+                .forEach(register -> byPoint.put(
+                        register.getPoint(), new Place(unit, register.getTableValue(), register.getAddress())));
+        return byPoint;
     }
 
     /** Which objects of which controller the points are. An edit of anything else needs no new join. */

@@ -839,6 +839,7 @@ components:
         priority: {type: string}
         owner: {type: string, nullable: true}
         in_force: {type: boolean, description: No other hold stands above it.}
+        pending: {type: boolean, description: Its device has yet to confirm it.}
         stamp: {type: string, nullable: true, description: "For a request's shown."}
         since_us: {$ref: "#/components/schemas/TimeUs"}
         until_us: {$ref: "#/components/schemas/TimeUs"}
@@ -963,7 +964,8 @@ components:
         base: {nullable: true, description: What a held output falls back to.}
         standing: {nullable: true, description: Where an output of wired equipment was last read to stand.}
         health: {type: string}
-        observed: {type: boolean, description: False while the value is only the last that was known.}
+        observed: {type: boolean, description: "False while a reading is only the last that was known, and an output only what was last commanded."}
+        last_read: {nullable: true, description: "In place of standing, while the equipment is unheard."}
         as_of_us: {$ref: "#/components/schemas/TimeUs"}
         pending: {type: integer, description: How many commits its device has yet to confirm.}
         holds: {type: array, description: The most urgent first., items: {$ref: "#/components/schemas/HoldRow"}}

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value a String, Boolean or BigDecimal
  * @param inForce no other hold stands above it
+ * @param pending its device has yet to confirm it
  * @param untilUs null if it lasts until its release
  */
 public record Hold(
@@ -17,6 +18,7 @@ public record Hold(
         String priority,
         @Nullable String owner,
         boolean inForce,
+        boolean pending,
         @Nullable Long sinceUs,
         @Nullable Long untilUs) {
     public Hold {

@@ -88,6 +88,9 @@ final class FrontEndWrites {
         /** A first try that cannot start by then is given up. */
         long untilUs;
 
+        /** The site has changed since the write was admitted. */
+        boolean crossesAnEdit;
+
         Loop.Timer forgetting = () -> {};
 
         Order(Invocation invocation, WriteProperty write, Consumer<Optional<BacnetError>> answer, ServedPoint point) {
@@ -126,6 +129,7 @@ final class FrontEndWrites {
     /** While a newer site is in force than the one shown, any point may have been closed. */
     void setKnowsTheSite(boolean knows) {
         knowsTheSite = knows;
+        queues.values().forEach(queue -> queue.forEach(order -> order.crossesAnEdit = true));
     }
 
     /** A client that uses an invoke id for something else is done with the write that had it. */
@@ -231,6 +235,7 @@ final class FrontEndWrites {
 
     private void enqueue(Order order, String device) {
         order.fate = Fate.WAITING;
+        order.crossesAnEdit = false;
         order.forgetting.cancel();
         order.untilUs = order.transaction == null ? loop.nowUs() + LONGEST_WAIT_US : Long.MAX_VALUE;
         waiting++;
@@ -250,9 +255,10 @@ final class FrontEndWrites {
         Transaction transaction = order.transaction != null
                 ? order.transaction
                 : transaction(order.invocation.client, order.point, order.write);
-        Optional<BacnetError> objection = recent.unsettled().stream()
-                        .anyMatch(other ->
-                                !other.equals(transaction) && deviceOf(other).equals(device))
+        Optional<BacnetError> objection = order.crossesAnEdit
+                        || recent.unsettled().stream()
+                                .anyMatch(other -> !other.equals(transaction)
+                                        && deviceOf(other).equals(device))
                 ? Optional.of(BacnetError.DEVICE_BUSY)
                 : slots.objection(order.point, order.write);
         if (objection.isPresent()) {

@@ -69,7 +69,12 @@ final class SiteDeviceServer {
     }
 
     void show(Map<ObjectId, ServedObject> served, long siteVersion) {
+        List<ObjectId> gone = idsBySubject.values().stream()
+                .flatMap(List::stream)
+                .filter(id -> !served.containsKey(id))
+                .toList();
         objects.show(served, siteVersion);
+        gone.forEach(server::changed);
         idsBySubject = served.entrySet().stream()
                 .collect(Collectors.groupingBy(
                         each -> each.getValue().subject(), Collectors.mapping(Map.Entry::getKey, Collectors.toList())));

@@ -301,7 +301,7 @@ class SiteDeviceServerTest {
     @ParameterizedTest
     @CsvSource({"10, 1", "11, 1", "12, 0", "16, 0"})
     void aNormalHoldFillsSlotElevenAsAWriteWould(int written, int transactions) {
-        tell("ok", 20, new Hold("h/d", "open", BigDecimal.ZERO, "normal", "client:janitor", true, null, null));
+        tell("ok", 20, new Hold("h/d", "open", BigDecimal.ZERO, "normal", "client:janitor", true, false, null, null));
 
         write(DESK, 1, Tag.ofReal(100), written);
 
@@ -431,12 +431,47 @@ class SiteDeviceServerTest {
                 .isEqualTo(new ObjectNumbers(file).assign(objects).keySet());
     }
 
+    @Test
+    void aSubscriberToAnObjectThatIsRemovedIsToldOfAFault() {
+        subscribe(OPEN, SubscribeCov.Notices.UNCONFIRMED);
+        server.show(Map.of(), 2);
+
+        assertThat(notices()).containsExactly("20.0", "20.0 fault");
+    }
+
+    @Test
+    void aConfirmedNotificationWhoseTriesAllFailedIsSentAgainLater() {
+        subscribe(OPEN, SubscribeCov.Notices.CONFIRMED);
+        for (int second = 0; second < 43; second++) {
+            clock.advance(1_000_000);
+            server.heardFrom("h");
+        }
+
+        assertThat(notices()).hasSize(5).containsOnly("20.0");
+    }
+
+    @Test
+    void aQueuedWriteDoesNotRunAfterAnEditHasClosedItsPoint() {
+        write(DESK, 1, Tag.ofReal(1), 8);
+        write(DESK, 2, Tag.ofReal(2), 8);
+        server.show(
+                Map.of(
+                        OPEN,
+                        new ServedPoint(ListedPoint.readAll("device,point,role,type\nh/d,open,actuator,number")
+                                .get(0))),
+                2);
+        running.remove().accept(Fate.COMMITTED);
+
+        assertThat(submitted).hasSize(1);
+        assertThat(sent).endsWith(new Apdu.Failed(2, WriteProperty.SERVICE, BacnetError.DEVICE_BUSY));
+    }
+
     private static BacnetAddress address(String ip) {
         return BacnetAddress.of(new UdpAddress(ip, UdpAddress.BACNET_PORT));
     }
 
     private static Hold hold(int value, String owner, boolean inForce) {
-        return new Hold("h/d", "open", BigDecimal.valueOf(value), "manual", owner, inForce, null, null);
+        return new Hold("h/d", "open", BigDecimal.valueOf(value), "manual", owner, inForce, false, null, null);
     }
 
     private void tell(String health, int base, Hold... holds) {

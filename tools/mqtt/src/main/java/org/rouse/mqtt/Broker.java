@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5UnsubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -135,6 +137,14 @@ final class Broker {
                         failed.accept(String.valueOf(failure.getMessage()));
                     }
                 });
+    }
+
+    /** A round trip that changes nothing and needs no right. It ends with whether the broker answered. */
+    CompletableFuture<Boolean> probe() {
+        return client.unsubscribeWith()
+                .topicFilter(prefix + "probe")
+                .send()
+                .handle((answer, failure) -> failure == null || failure instanceof Mqtt5UnsubAckException);
     }
 
     void stopListing(String parent) {

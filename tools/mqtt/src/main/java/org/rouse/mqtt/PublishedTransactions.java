@@ -31,6 +31,7 @@ final class PublishedTransactions {
     private static final int AT_ONCE = 32;
     private static final int MOST_WAITING = 256;
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+    private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
     private final RouseClient cluster;
@@ -40,6 +41,9 @@ final class PublishedTransactions {
     private final AtomicLong dropped = new AtomicLong();
     private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
             AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
+
+    /** When the last probe that the broker has answered was sent. Whatever follows that answer left the broker later. */
+    private final AtomicLong provenUs = new AtomicLong();
 
     private long connectedUs;
 
@@ -55,6 +59,7 @@ final class PublishedTransactions {
     PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log) {
         this(cluster, broker, log, new PauseDetector(LONGEST_WAIT.toNanos() / 1_000));
         Bridge.daemon(this::watchTheClocks).start();
+        Bridge.daemon(this::watchTheLink).start();
     }
 
     PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log, PauseDetector pauseDetector) {
@@ -68,11 +73,20 @@ final class PublishedTransactions {
     BiConsumer<String, Mqtt5Publish> receiver() {
         long sinceUs = pauseDetector.look();
         connectedUs = sinceUs;
+        provenUs.set(sinceUs);
         return (key, message) -> receive(key, message, sinceUs);
     }
 
     boolean needsANewConnection() {
         return pauseDetector.spoils(connectedUs);
+    }
+
+    /** Waits for the broker's answer, or for the connection to break. */
+    void probeTheLink() {
+        long askedUs = pauseDetector.look();
+        if (broker.isConnected() && broker.probe().join()) {
+            provenUs.accumulateAndGet(askedUs, Math::max);
+        }
     }
 
     /** It runs on the connection's thread, so it may not wait, even to answer. */
@@ -82,7 +96,7 @@ final class PublishedTransactions {
         if (payload.length == 0) {
             return;
         }
-        long receivedUs = pauseDetector.look();
+        long sentAfterUs = provenUs.get();
         try {
             workers.execute(
                     () -> broker.answer(
@@ -90,12 +104,19 @@ final class PublishedTransactions {
                             "answers/" + key,
                             Payloads.write(
                                     broker.mayAnswer(message)
-                                            ? answer(key, payload, sinceUs, receivedUs)
+                                            ? answer(key, payload, sinceUs, sentAfterUs)
                                             : new Problem(
                                                     "invalid",
                                                     "the response topic is one of the bridge's or the broker's own; use one under responses/, or outside the prefix"))));
         } catch (RejectedExecutionException full) {
             drop();
+        }
+    }
+
+    private void watchTheLink() {
+        while (true) {
+            probeTheLink();
+            LockSupport.parkNanos(PROBE_EVERY.toNanos());
         }
     }
 
@@ -106,8 +127,8 @@ final class PublishedTransactions {
         }
     }
 
-    private Object answer(String key, byte[] payload, long sinceUs, long receivedUs) {
-        if (pauseDetector.spoils(sinceUs) || pauseDetector.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
+    private Object answer(String key, byte[] payload, long sinceUs, long sentAfterUs) {
+        if (pauseDetector.spoils(sinceUs) || pauseDetector.look() - sentAfterUs > LONGEST_WAIT.toNanos() / 1_000) {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {

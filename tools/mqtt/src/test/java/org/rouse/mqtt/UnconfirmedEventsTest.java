@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RouseClient;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.platform.PauseDetector;
 
 @Timeout(120)
@@ -218,9 +217,6 @@ class UnconfirmedEventsTest {
     }
 
     @Test
-    @KnownBug(
-            name = "mqtt-order-runs-long-after-bridge-went-away",
-            failsWith = "an order that its link held up for 15 s")
     void anOrderThatASilentLinkHasHeldUpIsNotRun() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -245,6 +241,17 @@ class UnconfirmedEventsTest {
                 assertThat(readThrough("publish it again", link.getInputStream()))
                         .as("an order that its link held up for 15 s")
                         .contains("waited too long");
+
+                Thread probe = new Thread(orders::probeTheLink);
+                probe.start();
+                String request = readThrough("p/probe", link.getInputStream());
+                int id = request.lastIndexOf(0xA2) + 2;
+                link.getOutputStream().write(("\260\4" + request.substring(id, id + 2) + "\0\21").getBytes(ISO_8859_1));
+                probe.join();
+                receiver.accept("k", order);
+                assertThat(readThrough("publish it again", link.getInputStream()))
+                        .as("an order on a link that answers again")
+                        .doesNotContain("waited too long");
             }
         }
     }

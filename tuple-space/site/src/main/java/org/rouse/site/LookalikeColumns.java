@@ -76,7 +76,14 @@ final class LookalikeColumns {
                     "scal|skal|fa[ck]tor(?!y)|facteur|multipl|^mult|divi[sd]|^div$|gain|resolution|^(ct|pt)?ratio|coeff"
                             + "|decimal|precision|slope|exponent|conversion|^sf$|^lsb$",
                     NUMBER),
-            new Lookalike("tolerance", "toleran|^tol$", NUMBER));
+            new Lookalike("tolerance", "toleran|^tol$", NUMBER),
+            // No list has every name for a unit, so any number that could be one counts, unless its heading names a
+            // place.
+            new Lookalike(
+                    "modbus_unit",
+                    "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area))",
+                    "0*(1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])([.,]0+)?|0x[0-9a-f]{1,2}",
+                    true));
 
     private static final List<String> SETTINGS = Stream.concat(
                     ModbusColumns.OF_DEVICES.stream(), RegisterRow.COLUMNS.stream())

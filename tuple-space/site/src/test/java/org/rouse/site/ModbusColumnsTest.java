@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.rouse.knownbugs.KnownBug;
 
 class ModbusColumnsTest {
     @Test
@@ -157,7 +156,6 @@ class ModbusColumnsTest {
     }
 
     @Test
-    @KnownBug(name = "misleading-lookups", failsWith = "Expecting code to raise a throwable")
     void aUnitUnderAHeadingThatNoPatternFitsIsAMistake() {
         assertThatThrownBy(() -> SiteLoader.load(files("Follower ID", "7", "note", "x")))
                 .hasMessageContaining("modbus_unit");

@@ -75,6 +75,13 @@ record MappedObject(BacnetObjectSpec spec, BacnetType type, DevicePoint rating, 
     }
 
     @Override
+    public boolean isMeaningful(Value command) {
+        return type.isAnalog()
+                || !(command instanceof Value.Decimal state)
+                || state.number().stripTrailingZeros().scale() <= 0;
+    }
+
+    @Override
     public int rankOfLevel(int level) {
         return spec.getCommandable() ? slots.get(level) : UNRANKED;
     }

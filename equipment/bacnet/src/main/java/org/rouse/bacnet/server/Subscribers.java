@@ -27,6 +27,10 @@ import org.rouse.platform.Loop;
 final class Subscribers {
     private static final long SECOND_US = 1_000_000;
     private static final long FOR_EVER = Long.MAX_VALUE;
+    /** How long a client that has left every try unanswered is let alone. */
+    private static final long REST_US = 30 * SECOND_US;
+
+    private static final List<Tag> FAULT = List.of(Tag.ofBits(4, List.of(PropertyRef.FAULT_FLAG)));
     private static final int INVOKE_IDS = 256;
     /** A burst of changes must not overrun a small client, nor use up the invoke ids. */
     private static final int MOST_UNANSWERED = 32;
@@ -48,6 +52,9 @@ final class Subscribers {
         final boolean isConfirmed;
         final long untilUs;
         Map<Integer, List<Tag>> told = Map.of();
+        Loop.Timer rest = () -> {};
+        /** A subscription outlasts its object for long enough to tell of that. */
+        long droppedUs = FOR_EVER;
 
         Subscription(boolean isConfirmed, long untilUs) {
             this.isConfirmed = isConfirmed;
@@ -93,7 +100,8 @@ final class Subscribers {
 
     void changed(ObjectId object) {
         byObject.getOrDefault(object, Map.of()).forEach((key, subscription) -> {
-            if (isLive(key, subscription) && !values(object).equals(subscription.told)) {
+            subscription.droppedUs = table.properties(object).isEmpty() ? loop.nowUs() + 10 * REST_US : FOR_EVER;
+            if (isLive(subscription) && !values(object, subscription).equals(subscription.told)) {
                 tell(key, subscription);
             }
         });
@@ -126,7 +134,7 @@ final class Subscribers {
             int triesLeft = requireNonNull(client.waiting.remove(key));
             Subscription subscription =
                     byObject.getOrDefault(key.object, Map.of()).get(key);
-            if (subscription == null || !isLive(key, subscription)) {
+            if (subscription == null || !isLive(subscription)) {
                 continue;
             }
             do {
@@ -138,6 +146,9 @@ final class Subscribers {
             client.unanswered.put(id, loop.after(ObjectServer.TIMEOUT_MS * 1_000L, () -> {
                 if (triesLeft > 0) {
                     client.waiting.putIfAbsent(key, triesLeft - 1);
+                } else {
+                    subscription.rest.cancel();
+                    subscription.rest = loop.after(REST_US, () -> tell(key, subscription));
                 }
                 answered(address, id);
             }));
@@ -148,30 +159,33 @@ final class Subscribers {
     }
 
     private ByteString notice(Key key, Subscription subscription) {
-        SortedMap<Integer, List<Tag>> values = values(key.object);
+        SortedMap<Integer, List<Tag>> values = values(key.object, subscription);
         subscription.told = values;
         long secondsLeft =
                 subscription.untilUs == FOR_EVER ? 0 : Math.max(1, (subscription.untilUs - loop.nowUs()) / SECOND_US);
         return new CovNotification(key.process, device, key.object, secondsLeft, values).encode();
     }
 
-    private SortedMap<Integer, List<Tag>> values(ObjectId object) {
-        SortedMap<Integer, List<Tag>> values = new TreeMap<>();
+    /** BACnet has no notice that an object is gone, so its last value is flagged as faulty. */
+    private SortedMap<Integer, List<Tag>> values(ObjectId object, Subscription subscription) {
+        SortedMap<Integer, List<Tag>> values = new TreeMap<>(subscription.told);
+        if (table.properties(object).isEmpty()) {
+            values.put(PropertyRef.STATUS_FLAGS, FAULT);
+            return values;
+        }
         List.of(PropertyRef.PRESENT_VALUE, PropertyRef.STATUS_FLAGS)
                 .forEach(property -> values.put(property, table.read(object, property)));
         return values;
     }
 
-    private boolean isLive(Key key, Subscription subscription) {
-        return loop.nowUs() < subscription.untilUs
-                && !table.properties(key.object).isEmpty();
+    private boolean isLive(Subscription subscription) {
+        return loop.nowUs() < Math.min(subscription.untilUs, subscription.droppedUs);
     }
 
     private void sweep() {
         if (loop.nowUs() >= sweepUs) {
             sweepUs = loop.nowUs() + SECOND_US;
-            byObject.values()
-                    .forEach(some -> some.entrySet().removeIf(each -> !isLive(each.getKey(), each.getValue())));
+            byObject.values().forEach(some -> some.entrySet().removeIf(each -> !isLive(each.getValue())));
             byObject.values().removeIf(Map::isEmpty);
             count = byObject.values().stream().mapToInt(Map::size).sum();
         }

@@ -95,7 +95,7 @@ export const holdColumns = nowUs => [
   ['Held at', row => tuple([row.point, row.value]), 'code'],
   ['Owner', owner],
   ['Priority', row => row.priority],
-  ['State', row => row.gone ? UNLISTED : row.in_force ? 'in force' : 'below another'],
+  ['State', row => row.gone ? UNLISTED : row.pending ? 'not confirmed' : row.in_force ? 'in force' : 'below another'],
   ['Began', row => ago(row.since_us, nowUs), 'number'],
   ['Ends', row => row.until_us === null ? 'when released' : row.until_us > nowUs ? `in ${between(nowUs, row.until_us)}` : 'overdue', 'number'],
   ['', row => !row.gone && releaseButton(row), 'buttons'],

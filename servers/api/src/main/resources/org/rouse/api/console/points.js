@@ -25,14 +25,19 @@ export const crumbs = name => tag('nav', {class: 'crumbs', 'aria-label': 'Path'}
   tag('a', {href: '#points'}, 'All buildings'), pathTo(name).map(zone => [' / ', link('points', zone, lastPart(zone))]));
 
 /** Wired equipment is shown as it was read. A value that nobody vouches for is marked. */
-export function reading({value, standing, unit, observed, role}) {
+export function reading({value, standing, last_read: lastRead = null, unit, observed, role, pending}) {
+  if (lastRead !== null) {
+    const differs = value !== null && plain(lastRead) !== plain(value);
+    return [plain(lastRead, unit), note('last known', differs && `, but commanded ${plain(value, unit)}`)];
+  }
   if (standing !== null && plain(standing) !== plain(value)) {
     return [tag('b', {}, plain(standing, unit)), value !== null && note(`but commanded ${plain(value, unit)}`)];
   }
   if (value === null) {
     return tag('span', {class: 'note'}, {sensor: 'no reading', actuator: 'no command'}[role] ?? role);
   }
-  return observed || standing !== null ? tag('b', {}, plain(value, unit)) : [plain(value, unit), note('last known')];
+  const doubt = role === 'actuator' && pending > 0 ? 'commanded, not confirmed' : 'last known';
+  return observed || standing !== null ? tag('b', {}, plain(value, unit)) : [plain(value, unit), note(doubt)];
 }
 
 export const age = ({as_of_us: asOfUs}, nowUs) =>

@@ -52,6 +52,9 @@ import org.rouse.wire.HardwareId;
 public final class PlanCompiler {
     private final Site site;
     private final boolean wasInForce;
+    /** A backup brings its units, and the commands of their outputs. */
+    private final boolean isRestored;
+
     private final SortedMap<String, BuildingPlan> earlier = new TreeMap<>();
     private final SortedMap<String, BuildingPlan.Builder> plans = new TreeMap<>();
     private final AddressBook book;
@@ -64,6 +67,7 @@ public final class PlanCompiler {
             List<Unit> units) {
         this.wasInForce = wasInForce;
         this.site = site;
+        isRestored = wasInForce && !units.isEmpty();
         earlierPlans.forEach(stored -> earlier.put(stored.getBuilding(), Compression.plan(stored)));
         book = new AddressBook(earlierBook, earlier.values(), units);
     }
@@ -135,6 +139,7 @@ public final class PlanCompiler {
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
         book.offerOutputsOfLeavers(site);
+        DrivenOutputs driven = new DrivenOutputs(earlier.values());
         for (SiteDevice device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())
@@ -159,6 +164,9 @@ public final class PlanCompiler {
             checkUnitIsMeant(spec);
             claimHardware(spec, namesByHardwareId);
             inEarlierOrder(device.points(), book.earlier(spec)).forEach(point -> spec.addPoints(spec(point)));
+            if (!isRestored && device.wiring() != null) {
+                driven.checkNoneIsReset(spec.build(), book.earlier(spec));
+            }
             plan(device.building()).addDevices(spec);
         }
     }

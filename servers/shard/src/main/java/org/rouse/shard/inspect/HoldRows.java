@@ -43,6 +43,7 @@ public final class HoldRows {
                                 ActuatorHolds.id(hold),
                                 Protos.tuple(hold.getOp().getEntry().getTuple())))
                         .setInForce(points.add(ActuatorHolds.point(hold)))
+                        .setPending(device.pending().containsKey(hold.getOp().getNumber()))
                         .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : context.dateUs(hold.getSinceSteadyUs()))
                         .setUntilUs(
                                 ActuatorHolds.isTimed(hold)

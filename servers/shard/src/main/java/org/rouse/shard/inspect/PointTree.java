@@ -119,6 +119,11 @@ final class PointTree {
         ActuatorPositions.of(context.state(), device).stream()
                 .filter(read -> read.getFields(0).getText().equals(point.getName()))
                 .forEach(read -> row.setStanding(read.getFields(1)));
+        if (!row.hasStanding()) {
+            state.leased().getOutputsList().stream()
+                    .filter(output -> output.hasSeen() && output.getPoint().equals(point.getName()))
+                    .forEach(output -> row.setLastRead(output.getSeen()));
+        }
         return row.build();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -133,6 +134,15 @@ class FailedRequestsTest {
 
         assertTakesASafetyStop(fan);
         assertThat(fan.tuplesIn("b/fan")).doesNotContain("(\"temp\", 21)");
+    }
+
+    @Test
+    void aFractionIsRefusedForAnOutputThatHasAListOfStates() {
+        FanOnTrial<SimulatedController> fan = FanOnTrial.onBacnet(Support.SERVES);
+        fan.editSite(text -> text.replace("AO1", "MSO1"));
+
+        assertThat(fan.put(1.4).getOutcome()).isNotEqualTo(Outcome.COMMITTED);
+        fan.apply(2);
     }
 
     private static void assertTakesASafetyStop(FanOnTrial<SimulatedController> fan) {

@@ -15,8 +15,10 @@ import org.rouse.bacnet.link.BacnetAddress;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.PointStateRow;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -116,6 +118,7 @@ final class FanOnTrial<E> {
                 List.of(
                         new SimulatedObject("speed", BacnetType.ANALOG_OUTPUT, 1, true),
                         new SimulatedObject("damper", BacnetType.ANALOG_OUTPUT, 2, true),
+                        new SimulatedObject("mode", BacnetType.MULTI_STATE_OUTPUT, 1, true),
                         new SimulatedObject("temp", BacnetType.ANALOG_INPUT, 1, false)),
                 new SimulatedController.Habits(
                         readsMany, Support.REJECTS, 0, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000),
@@ -213,6 +216,16 @@ final class FanOnTrial<E> {
                 .flatMap(each -> each.getEntriesList().stream())
                 .map(entry -> Protos.tuple(entry.getTuple()).toString())
                 .toList();
+    }
+
+    PointStateRow speedRow() {
+        return ask(ShardRequest.newBuilder()
+                        .setInspect(Inspect.newBuilder()
+                                .setView(Inspect.View.POINTS)
+                                .setUnder("b/fan")
+                                .setLimit(1)))
+                .getInspection()
+                .getPoints(0);
     }
 
     List<String> alarms() {

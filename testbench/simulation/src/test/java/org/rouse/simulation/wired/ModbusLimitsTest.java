@@ -1,12 +1,16 @@
 package org.rouse.simulation.wired;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.simulation.equipment.Coding;
 import org.rouse.simulation.equipment.DrivePoint.Rounding;
 import org.rouse.simulation.equipment.SimulatedDrive;
@@ -30,18 +34,31 @@ class ModbusLimitsTest {
         assertThatItRunsOnThrough(text -> text.replace("b/fan", "b/supply"));
     }
 
-    @Test
-    @KnownBug(name = "rename-writes-initial", failsWith = "the speed of a renamed fan")
-    void aFanThatIsRenamedIntoAnotherBuildingRunsOn() {
-        assertThatItRunsOnThrough(text -> text.replace("b/fan", "c/fan"));
+    @ParameterizedTest
+    @CsvSource({
+        "c/fan, speed, ''",
+        "b/fan, rate, ''",
+        "b/supply, rate, ''",
+        "b/supply, speed, 'b/supply,echo,sensor,number,,,holding 1'"
+    })
+    void anEditThatWouldWriteItsInitialValueToARunningFanIsRefused(String device, String point, String newRow) {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(80);
+
+        assertThatThrownBy(() -> fan.editSite(text ->
+                        text.replace("b/fan", device).replace("speed", point).replace("first,0", "first,0\n" + newRow)))
+                .hasMessageContaining("leave initial empty");
+        fan.editSite(text -> text.replace("high-first,0", "high-first,"));
+        assertThat(fan.equipment.value("speed")).isEqualTo(80);
     }
 
     @Test
-    @KnownBug(name = "modbus-repeats-and-halves", failsWith = "the values that the drive has had")
     void aWideValueStaysInItsRangeWhileFunction6WritesIt() {
         FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT32, 0.001);
         fan.apply(60);
         fan.apply(70);
+        fan.apply(60);
 
         assertThat(fan.watch.writes).as("the values that the drive has had").allMatch(value -> value <= 100);
     }
@@ -59,6 +76,23 @@ class ModbusLimitsTest {
                 .isNotEmpty()
                 .as("the writes of one command")
                 .hasSize(1);
+    }
+
+    @Test
+    void aHoldThatNeverArrivedIsMarkedAndTheLastReadingIsGiven() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(40);
+        fan.watch.atDecision = () -> fan.equipment.ail(SimulatedDrive.Ailment.UNPLUGGED, true);
+        fan.submit(Urgency.MANUAL, "hold b/fan (\"speed\", 0)");
+        fan.pass(15);
+
+        assertThat(fan.speedRow().getLastRead().getInteger()).isEqualTo(40);
+        assertThat(fan.speedRow().getHolds(0).getPending()).isTrue();
+        fan.equipment.ail(SimulatedDrive.Ailment.UNPLUGGED, false);
+        fan.pass(15);
+        assertThat(fan.speedRow().hasLastRead()).isFalse();
+        assertThat(fan.speedRow().getHolds(0).getPending()).isFalse();
     }
 
     private static void assertThatItRunsOnThrough(UnaryOperator<String> edit) {

@@ -41,6 +41,11 @@ class WiredSoakTest {
     }
 
     @Test
+    void aControllerThatRestartsWhileTheGatewaysDiskHangsGetsItsSlotsBack() {
+        assertThat(WiredSoak.run(WiredSoak.Bus.BACNET, 2_907, null)).matches(Soak.Verdict::passed);
+    }
+
+    @Test
     void oneSeedTellsOneStory(@TempDir Path first, @TempDir Path second) throws IOException {
         WiredSoak.run(WiredSoak.Bus.MODBUS, 3, first);
         WiredSoak.run(WiredSoak.Bus.MODBUS, 3, second);

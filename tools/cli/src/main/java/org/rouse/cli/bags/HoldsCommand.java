@@ -72,7 +72,7 @@ public final class HoldsCommand implements Callable<Integer> {
                 Answers.tuple(List.of(hold.point(), hold.value())),
                 hold.owner() == null ? "" : hold.owner(),
                 hold.priority(),
-                hold.inForce() ? "yes" : "no",
+                !hold.inForce() ? "no" : hold.pending() ? "not confirmed" : "yes",
                 time(hold.sinceUs(), ""),
                 time(hold.untilUs(), "its release")));
         output.result(Map.of("holds", holds), () -> holds.isEmpty() ? "Nothing is held." : rows.toString());

@@ -77,8 +77,9 @@ public final class RdCommand implements Callable<Integer> {
                 .map(Answers::tuple)
                 .filter(read -> !read.equals(commanded))
                 .forEach(read -> notes.add("the equipment stands at " + read));
-        held.ifPresent(hold -> notes.add("held" + (hold.owner() == null ? "" : " by " + hold.owner())
-                + " at the priority " + hold.priority() + ", over " + Answers.tuple(tuple)));
+        held.ifPresent(hold ->
+                notes.add((hold.pending() ? "to be held" : "held") + (hold.owner() == null ? "" : " by " + hold.owner())
+                        + " at the priority " + hold.priority() + ", over " + Answers.tuple(tuple)));
         return notes.isEmpty() ? commanded : commanded + "  # " + String.join("; ", notes);
     }
 }

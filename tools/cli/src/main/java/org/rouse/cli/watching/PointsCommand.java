@@ -70,7 +70,14 @@ public final class PointsCommand implements Callable<Integer> {
         if (point.standing() != null && !point.standing().equals(point.value())) {
             return text(point.standing(), point.unit()) + (known.isEmpty() ? "" : ", but commanded " + known);
         }
-        return point.observed() || known.isEmpty() ? known : known + " (last known)";
+        if (point.lastRead() != null) {
+            return text(point.lastRead(), point.unit()) + " (last known)"
+                    + (known.isEmpty() || point.lastRead().equals(point.value()) ? "" : ", but commanded " + known);
+        }
+        boolean mayNotHaveArrived = point.role().equals("actuator") && point.pending() > 0 && point.standing() == null;
+        return point.observed() || known.isEmpty()
+                ? known
+                : known + (mayNotHaveArrived ? " (commanded, not confirmed)" : " (last known)");
     }
 
     private static String text(@Nullable Object value, @Nullable String unit) {

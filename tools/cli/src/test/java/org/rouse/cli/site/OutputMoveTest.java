@@ -36,7 +36,7 @@ class OutputMoveTest {
     void aPutIsComparedWithTheHoldInForce(String priority, String held, int value, String told) {
         Site after = site("rule r; priority %s; when; rd h/s-1 ('v', 0); do; put h/fan ('v', %d); end"
                 .formatted(priority, value));
-        Hold hold = new Hold("h/fan", "v", 60, held, "client", true, null, null);
+        Hold hold = new Hold("h/fan", "v", 60, held, "client", true, false, null, null);
 
         assertThat(moves(site(""), after, Map.of(), Map.of("h/fan", List.of(hold))))
                 .isEqualTo(told);

@@ -1,0 +1,57 @@
+package org.rouse.coordinator.plans;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.WiredSpecs;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.rules.Names;
+import org.rouse.site.Mistake;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteMistakes;
+
+/** The registers and objects that the site in force drives. A point that takes one over starts afresh, so its initial value would move running plant. */
+final class DrivenOutputs {
+    private final Map<WiredSpecs.Place, String> drivers = new HashMap<>();
+
+    DrivenOutputs(Collection<BuildingPlan> inForce) {
+        inForce.stream()
+                .flatMap(plan -> plan.getDevicesList().stream())
+                .filter(WiredSpecs::isWired)
+                .forEach(device -> outputs(device)
+                        .forEach((point, place) -> drivers.put(place, point + " of " + device.getName())));
+    }
+
+    /** {@code earlier} is the same hardware in the site in force, whose commands the device keeps if it stays in its building. */
+    void checkNoneIsReset(DeviceSpec device, @Nullable DeviceSpec earlier) {
+        Map<String, WiredSpecs.Place> outputs = outputs(device);
+        if (earlier != null && Names.building(earlier.getName()).equals(Names.building(device.getName()))) {
+            outputs.keySet().removeAll(outputs(earlier).keySet());
+        }
+        for (PointSpec point : device.getPointsList()) {
+            String driver = point.hasInitial() ? drivers.get(outputs.get(point.getName())) : null;
+            // A new unit under the same name is a replacement, which has nothing running yet.
+            if (driver != null && !driver.equals(point.getName() + " of " + device.getName())) {
+                throw new SiteMistakes(
+                        List.of(
+                                new Mistake(
+                                        SiteFiles.POINTS,
+                                        0,
+                                        point.getName() + " of " + device.getName() + " takes over the output " + driver
+                                                + " without its command, and would write its initial value there; leave initial empty, and the equipment runs on as it is")));
+            }
+        }
+    }
+
+    private static Map<String, WiredSpecs.Place> outputs(DeviceSpec device) {
+        Map<String, WiredSpecs.Place> places = WiredSpecs.placesByPoint(device);
+        device.getPointsList().stream()
+                .filter(point -> point.getRole() != PointSpec.Role.ACTUATOR)
+                .forEach(point -> places.remove(point.getName()));
+        return places;
+    }
+}
