@@ -622,4 +622,4 @@ written neither fix read the record. Each of three unserved presses was 0.1 to 1
 The driver acknowledges under load, a second after it sees the alarm. Left to the end, a stage would keep its points from other commands for 25 s.
 
 Two cases accept a put that is older than the press. Both [were chosen](bug-waiting-rule-undoes-safety.md) for waits behind a hold, and now reach every wait: an event that is queued behind a rightly
-superseded one, and a put that stands in another building through an outage of all coordinators. Both lose a press to the safe side, with a record. Dating each queued event would remove most of the first.
+superseded one, and a put that stands in another building through an outage of all coordinators. Both lose a press to the safe side, with a record. The first was taken out again once [each queued event had its own date](bug-queued-event-is-superseded.md).

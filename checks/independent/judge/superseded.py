@@ -1,6 +1,6 @@
 """Firings that a `safety` put has ended. Each such record needs a match of its own, and a put that can have come after that.
 
-docs/guide/plant-safety.md names two cases in which the put may be the older: see `_queued_behind` and `_unordered_puts`.
+docs/guide/plant-safety.md names one case in which the put may be the older: see `_unordered_puts`.
 """
 
 import functools
@@ -23,7 +23,7 @@ class Supersessions:
 
 @functools.lru_cache(maxsize=1)
 def supersessions(history):
-    found, used, heads, puts = Supersessions(), set(), {}, _safety_puts(history)
+    found, used, puts = Supersessions(), set(), _safety_puts(history)
     bodies = {body["txn"]: body for report in history.reports if (body := report["body"])["reason"] == "superseded"}
     for body in sorted(bodies.values(), key=lambda body: moment(body["decided"])):
         lines, told = history.site["rules"].get(body.get("rule")), moment(body["decided"])
@@ -34,20 +34,12 @@ def supersessions(history):
         for match in _waiting_matches(history, body, told, used):
             began = history.stimuli[match[0]]["sent"]
             newer = {value for decided, value in causes if began <= decided + CLOCK_SLACK_S} | _unordered_puts(history, body, match[0], causes)
-            if newer - {match[-1][2]} or _queued_behind(heads, body, began):
-                if not NAMED_EVENT.search(body.get("detail") or ""):
-                    heads[body["rule"], body["bag"]] = told
+            if newer - {match[-1][2]}:
                 used.add(match[0])
                 found.ended.update(dict.fromkeys(match, told))
                 found.rightful.add(body["txn"])
                 break
     return found
-
-
-def _queued_behind(heads, body, began):
-    """Whether it names an event that was already queued when the firing before it was rightly superseded."""
-    ended = heads.get((body["rule"], body["bag"]))
-    return ended is not None and began <= ended + CLOCK_SLACK_S and bool(NAMED_EVENT.search(body.get("detail") or ""))
 
 
 def _unordered_puts(history, body, item, causes):

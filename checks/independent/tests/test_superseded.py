@@ -57,8 +57,8 @@ class Presses(Case):
         self.supersede(12.1)
         self.breaks(*FORGOTTEN)
 
-    def test_a_newer_press_goes_with_it_only_if_it_was_queued_by_then(self):
-        for pressed, broken in ((11.5, ()), (12.05, FORGOTTEN)):
+    def test_a_newer_press_does_not_go_with_the_one_that_it_was_queued_behind(self):
+        for pressed, broken in ((11.5, FORGOTTEN), (12.05, FORGOTTEN)):
             self.setUp()
             command(self.story, 11)
             self.story.sense(pressed, "b/button", "press", 21)

@@ -38,6 +38,7 @@ final class DerivedMatches {
         }
         old.verdicts.judgeAfterOutage();
         old.inquiries.stop();
+        trigger.held.lostItsPast();
         DerivedMatches fresh = new DerivedMatches(trigger, RulePast.getDefaultInstance(), sight, startUs);
         if (owed != null) {
             fresh.timeline.beginWith(owed, old.timeline);
@@ -75,7 +76,9 @@ final class DerivedMatches {
 
     /** Before the trigger acts. */
     void observe(MatchTimeline.Sight sight) {
-        if (timedTuples != null && timedTuples.endsMatch(timeline, sight, trigger.context.steadyUs())) {
+        trigger.held.observe(sight, trigger.taken);
+        if (timedTuples != null
+                && timedTuples.endsMatch(timeline, sight, trigger.held.servedUs(), trigger.context.steadyUs())) {
             history.cut();
         }
         if (timeline.crowdedTimes.beginsWith(sight, trigger.context.steadyUs())) {

@@ -50,6 +50,9 @@ import org.rouse.tuples.Pattern;
  * <p>A superseded match that takes nothing is marked as if it had fired. One that takes tuples leaves them in their bags, and its rule
  * passes them over. If it takes events only those count, so a token beside them serves the next event. A token beside readings makes
  * no newer match by coming back: the wait lasts as long as those readings do.
+ *
+ * <p>The logged beginning is that of the oldest match in the queue. An event that is known to be newer counts from its own date, and is
+ * not superseded along with the one before it.
  */
 final class HeldMatches {
     /** A larger bag is taken to have its highest id last. */
@@ -66,6 +69,11 @@ final class HeldMatches {
 
     /** The lines of {@code when} that take nothing, if the rule takes something beside them and sends none of its values on. */
     private final List<Line> besideTokens;
+
+    private final EventDates dates;
+
+    /** Nobody knows which tokens the bags had before this time. */
+    private long forgottenUntilUs = Long.MIN_VALUE;
 
     private QueuedTuples passedOver = NOTHING;
     private @Nullable Wait wait;
@@ -102,6 +110,7 @@ final class HeldMatches {
                         !Names.belongsToNoBuilding(bag) && !Names.building(bag).equals(context.building()))
                 .toList();
         besideTokens = besideTokens(rule);
+        dates = new EventDates(context);
     }
 
     private static List<Line> besideTokens(Rule rule) {
@@ -128,6 +137,11 @@ final class HeldMatches {
         return passedOver;
     }
 
+    /** When the rule last committed under this leader. */
+    long servedUs() {
+        return servedUs;
+    }
+
     boolean wasHeld() {
         return wasHeld;
     }
@@ -136,7 +150,13 @@ final class HeldMatches {
     HeldUp forFirings() {
         HeldUp.Builder told =
                 logged().toBuilder().clearWaiting().clearWhy().clearSuperseded().addAllSuperseded(passedOver.queues());
-        return (told.hasSinceSteadyUs() || wait == null ? told : told.setSinceSteadyUs(wait.sinceUs)).build();
+        if (wait == null) {
+            return told.build();
+        }
+        return told.setSinceSteadyUs(wait.events.stream()
+                        .mapToLong(event -> dates.earliestUs(event.bag(), event.entry()))
+                        .reduce(told.hasSinceSteadyUs() ? told.getSinceSteadyUs() : wait.sinceUs, Math::max))
+                .build();
     }
 
     /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */
@@ -150,17 +170,56 @@ final class HeldMatches {
         }
     }
 
-    /** A late reading may show a match that lost its token before anybody knew of it. The rule has waited since then all the same. */
+    /** Dates the events that have come. */
+    void observe(MatchTimeline.Sight sight, List<String> taken) {
+        for (String bag : commanded.isEmpty() ? List.<String>of() : taken) {
+            if (mayBeADevice.test(bag)) {
+                dates.follow(bag, bag.equals(sight.changed()) ? sight.changedUs() : null);
+            }
+        }
+    }
+
+    /** An outage of all coordinators has cost the rule its earlier steps. */
+    void lostItsPast() {
+        forgottenUntilUs = context.steadyUs();
+    }
+
+    /**
+     * A late reading may show a match that lost its token before anybody knew of it. The rule has waited since then all the same. In a
+     * forgotten time the token may have been there.
+     */
     void recall(MatchTimeline timeline, List<String> tokenBags) {
-        for (Match match : besideTokens.isEmpty() ? List.<Match>of() : timeline.matches()) {
+        for (Match match : besideTokens.isEmpty() ? List.<Match>of() : possibleMatches(timeline, tokenBags)) {
             if (match.beginUs() > servedUs
                     && (wait == null || (wait.events.isEmpty() && match.beginUs() < wait.sinceUs))
-                    && timeline.lostOnlyItsTokens(match, tokenBags)) {
+                    && lostOnlyItsTokens(timeline, match, tokenBags)) {
                 wait = null;
                 awaitsACommit(match, timeline.beganUs(match));
                 return;
             }
         }
+    }
+
+    private List<Match> possibleMatches(MatchTimeline timeline, List<String> tokenBags) {
+        if (timeline.horizonUs() >= forgottenUntilUs || Lists.any(tokenBags, mayBeADevice)) {
+            return timeline.matches();
+        }
+        Stream<Match> forgotten = timeline.truth.times(timeline.horizonUs(), forgottenUntilUs).stream()
+                .skip(1)
+                .map(atUs -> new Match(atUs, forgottenUntilUs, List.of()));
+        return Stream.concat(forgotten, timeline.matches().stream())
+                .sorted(Comparator.comparingLong(Match::beginUs))
+                .toList();
+    }
+
+    /** Whether the match has ended with no commit in it or after it, and its lines on all other bags have been met ever since. */
+    private static boolean lostOnlyItsTokens(MatchTimeline timeline, Match match, List<String> tokenBags) {
+        return !match.isOpen()
+                && match.events().isEmpty()
+                && !timeline.tracks.isEmpty()
+                && timeline.cuts().higher(match.beginUs()) == null
+                && timeline.truth.times(match.beginUs(), Long.MAX_VALUE).stream()
+                        .allMatch(atUs -> timeline.truth.mayHold(atUs, track -> tokenBags.contains(track.bag())));
     }
 
     void mayHaveBegunAt(long sinceUs) {
@@ -237,16 +296,36 @@ final class HeldMatches {
 
     void superseded(String why) {
         HeldUp held = logged();
+        List<HeldUp.Queue> ended = noNewerThanTheForemost();
         wait = null;
-        wasHeld = false;
+        wasHeld &= !ended.equals(held.getWaitingList());
         isDraining = false;
         Map<HeldUp.Queue, HeldUp.Queue> byLine = new LinkedHashMap<>();
-        Stream.concat(held.getSupersededList().stream(), held.getWaitingList().stream())
+        Stream.concat(held.getSupersededList().stream(), ended.stream())
                 .forEach(queue -> byLine.put(queue.toBuilder().clearNewestId().build(), queue));
         log((held.getWaitingCount() == 0 ? withoutWait(held.toBuilder()) : held.toBuilder())
                 .clearSuperseded()
                 .addAllSuperseded(byLine.values())
                 .setWhy(why));
+    }
+
+    /** The waiting tuples, up to the first event that is known to have occurred after the foremost match began. */
+    private List<HeldUp.Queue> noNewerThanTheForemost() {
+        long sinceUs = forFirings().getSinceSteadyUs();
+        List<HeldUp.Queue> queues = new ArrayList<>();
+        for (HeldUp.Queue queue : logged().getWaitingList()) {
+            HeldUp.Queue.Builder older = queue.toBuilder();
+            if (QueuedTuples.isOfEvents(queue)) {
+                Overlay.only(
+                                tuplesOf(
+                                        queue,
+                                        passedOver.hiddenIn(context.state().shardBags())),
+                                event -> dates.earliestUs(queue.getBag(), event) <= sinceUs)
+                        .forEachRemaining(event -> older.setNewestId(event.id()));
+            }
+            queues.add(older.build());
+        }
+        return queues;
     }
 
     /** The foremost match has had its commit. Tuples that were queued behind it go on waiting. */
@@ -270,9 +349,9 @@ final class HeldMatches {
         }
     }
 
-    /** The tuples that wait for the first line which has any, oldest first. */
+    /** The tuples that are superseded with the foremost match, for the first line which has any, oldest first. */
     Iterator<Entry> waiting(Bags bags) {
-        List<HeldUp.Queue> queues = logged().getWaitingList();
+        List<HeldUp.Queue> queues = noNewerThanTheForemost();
         return queues.isEmpty() ? Collections.emptyIterator() : tuplesOf(queues.get(0), bags);
     }
 

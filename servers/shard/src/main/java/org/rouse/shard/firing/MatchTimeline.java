@@ -211,18 +211,6 @@ final class MatchTimeline {
         return match.beginUs <= horizonUs;
     }
 
-    /** Whether the match has ended with no commit in it or after it, and its lines on all other bags have been met ever since. */
-    boolean lostOnlyItsTokens(Match match, List<String> tokenBags) {
-        return !match.isOpen()
-                && match.events.isEmpty()
-                && !tracks.isEmpty()
-                && cuts.higher(match.beginUs) == null
-                && tracks.stream()
-                        .filter(track -> !tokenBags.contains(track.bag()))
-                        .allMatch(track -> track.steps().stream()
-                                .allMatch(step -> step.atUs() <= match.beginUs || track.mayHold(step)));
-    }
-
     /** When it began, even if that was before the horizon. */
     long beganUs(Match match) {
         return isHead(match) ? headBeganUs : match.beginUs;

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
@@ -18,21 +19,31 @@ import org.rouse.tuples.DeviceTupleIds;
  * The stored tuples that a rule with {@code when for} would take, and since when it has seen them. One that comes to stand in for another
  * has to wait the whole time, unless it has been there since the match began. A new leader has seen none for that long.
  *
- * <p>But a token or a counter beside other lines is no newer for being taken and put back in one step, or its other users could keep the
- * rule from ever firing.
+ * <p>But a token or a counter beside other lines is no newer for being taken and put back, or its other users could keep the
+ * rule from ever firing. A tuple that goes during a match is therefore on loan, and the next like it takes over its age.
  */
 final class TimedTuples {
+    private static final int MOST_LOANS = 64;
+
     private final Rule rule;
     private Map<Effect, Long> seenUs = Map.of();
     private List<Effect> taken = List.of();
     private final Map<Line, List<Effect.Take>> fitting = new HashMap<>();
+    private final List<Loan> loans = new ArrayList<>(0);
+
+    private record Loan(Line line, Effect.Take token, long seenUs, long goneUs) {}
 
     TimedTuples(Rule rule) {
         this.rule = rule;
     }
 
-    /** Whether the match that stands has lost a tuple to somebody else, and is now met by a younger one. */
-    boolean endsMatch(MatchTimeline timeline, MatchTimeline.Sight sight, long nowUs) {
+    /**
+     * Whether the match that stands has lost a tuple to somebody else, and is now met by a younger one.
+     *
+     * @param servedUs when the rule last committed
+     */
+    boolean endsMatch(MatchTimeline timeline, MatchTimeline.Sight sight, long servedUs, long nowUs) {
+        loans.removeIf(loan -> loan.goneUs <= servedUs);
         Map<Effect, Long> earlier = seenUs;
         seenUs = new HashMap<>();
         for (LineHistory track : timeline.tracks) {
@@ -50,8 +61,13 @@ final class TimedTuples {
                                     .findFirst()
                                     .orElse(take);
                     gone.remove(was);
-                    seenUs.putIfAbsent(take, earlier.getOrDefault(was, nowUs));
+                    Long sinceUs = earlier.get(was);
+                    seenUs.putIfAbsent(take, sinceUs != null ? sinceUs : endLoan(track.line, take, nowUs));
                 }
+                gone.stream()
+                        .limit(MOST_LOANS - loans.size())
+                        .forEach(token ->
+                                loans.add(new Loan(track.line, token, earlier.getOrDefault(token, nowUs), nowUs)));
             }
         }
         List<Effect> before = taken;
@@ -63,11 +79,34 @@ final class TimedTuples {
                                 && !DeviceTupleIds.isSampled(take.entry().id()))
                         .toList();
         Match current = timeline.current();
-        return current != null
+        boolean ends = current != null
                 && !before.isEmpty()
                 && taken.stream()
                         .anyMatch(take ->
                                 !before.contains(take) && seenUs.getOrDefault(take, nowUs) > timeline.beganUs(current));
+        // A token that was out as the match began looks like a new request. If the loans were forgotten, so would each
+        // later one.
+        loans.removeIf(loan ->
+                solution == null || (ends && rule.priority() != Priority.SAFETY && !putsInto(loan.token.bag())));
+        return ends;
+    }
+
+    /** Gives since when the tuple that has come counts as seen. */
+    private long endLoan(Line get, Effect.Take come, long nowUs) {
+        for (Loan loan : loans) {
+            if (loan.line.equals(get)
+                    && isPutBack(get, loan.token, come)
+                    && (putsInto(come.bag())
+                            || loan.token.entry().tuple().equals(come.entry().tuple()))) {
+                loans.remove(loan);
+                return loan.seenUs;
+            }
+        }
+        return nowUs;
+    }
+
+    private boolean putsInto(String bag) {
+        return rule.lines().stream().anyMatch(line -> line instanceof Line.Put && bag.equals(line.bag()));
     }
 
     /** A tuple with other values is another request if the rule sends those on and puts nothing in its place. */
@@ -76,7 +115,7 @@ final class TimedTuples {
                 rule.lines().stream().filter(line -> line instanceof Line.Put).toList();
         return rule.when().stream().filter(line -> line instanceof Line.Seek).count() > 1
                 && (gone.entry().tuple().equals(come.entry().tuple())
-                        || puts.stream().anyMatch(put -> come.bag().equals(put.bag()))
+                        || putsInto(come.bag())
                         || puts.stream().allMatch(put -> Collections.disjoint(put.variables(), get.variables())));
     }
 }

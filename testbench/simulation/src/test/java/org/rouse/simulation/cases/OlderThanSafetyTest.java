@@ -188,6 +188,40 @@ class OlderThanSafetyTest {
         assertThat(played.moves("a/gas")).containsOnly(0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void aTokenThatReturnsBesideLateReadingsOfAlternativesMakesNoNewerMatch(String gas) {
+        Stage stage = withALentToken(gas, "rd a/hob ('v', 1); or a/oven ('v', 1)")
+                .device("a/oven", "sensor", "0")
+                .sample(12_000, "a/oven", 1, "")
+                .sample(16_000, "a/oven", 0, "");
+
+        assertThat(stage.play(120).moves(gas)).containsOnly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void aTokenThatReturnsBesideAReadingFromBeforeAnOutageMakesNoNewerMatch(String gas) {
+        Stage stage = withALentToken(gas, "rd a/hob ('v', 1)");
+        for (int node = 1; node <= 3; node++) {
+            stage.fault("at: 23s, do: kill, target: coordinator " + node + ", for: 10s");
+        }
+
+        assertThat(stage.play(120).moves(gas)).containsOnly(0L);
+    }
+
+    /** The hob goes on while the token is there, but is heard only when that is out on loan. */
+    private Stage withALentToken(String gas, String readings) {
+        return kitchen(gas)
+                .rules(lines(
+                        "rule cook; when; " + readings + "; get a/notes ('token'); do; put " + gas + " ('v', 1); end"))
+                .request(1_000, "first", NORMAL, lines("put a/notes ('token')"))
+                .fault("at: 3s, do: jam, target: device a/hob, for: 27s")
+                .sample(5_000, "a/hob", 1, "")
+                .request(10_000, "borrow", NORMAL, lines("get a/notes ('token')"))
+                .request(90_000, "return", NORMAL, lines("put a/notes ('token')"));
+    }
+
     private Stage kitchen(String gas) {
         return new Stage(folder)
                 .device("a/hob", "sensor", "0")

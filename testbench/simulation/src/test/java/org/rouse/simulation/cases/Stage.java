@@ -129,6 +129,12 @@ final class Stage {
         return this;
     }
 
+    Stage eventForGood(String name) {
+        device(name, "event", "");
+        points.insert(points.length() - 1, "never");
+        return this;
+    }
+
     /** Gives the device one more point. */
     Stage withSensor(String device, String point) {
         points.append(device + "," + point + ",sensor,number,,,0,\n");

@@ -5,6 +5,7 @@ import static org.rouse.rules.Priority.NORMAL;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,5 +39,47 @@ class TimedTokenTest {
         }
 
         assertThat(stage.play(25).commits("act").get(0).decidedUs() / 1_000_000).isEqualTo(1 + seconds);
+    }
+
+    /** If one is out as the match begins, nothing shows at its first return that it is no new request. */
+    @ParameterizedTest
+    @CsvSource({"safety, false, 11", "normal, false, 11", "safety, true, 15"})
+    void twoTokensThatAreLentInTurnKeepTheTimer(String priority, boolean oneIsOut, int firedS) {
+        Stage stage = new Stage(folder)
+                .actuators("a/lamp")
+                .rules("bag a/pool\nbag a/done\nbag a/open")
+                .rules(lines("rule act; priority " + priority
+                        + "; when for 10s; rd a/open (1); get a/pool ('token'); do; put a/done (1); end"))
+                .request(
+                        1_000,
+                        "begin",
+                        NORMAL,
+                        lines("put a/open (1)" + "; put a/pool ('token')".repeat(oneIsOut ? 1 : 2)));
+        for (int second = oneIsOut ? 4 : 3; second <= 20; second++) {
+            stage.request(
+                    second * 1_000,
+                    "k" + second,
+                    NORMAL,
+                    lines((second % 2 == 0 ? "put" : "get") + " a/pool ('token')"));
+        }
+
+        assertThat(stage.play(35).commits("act").get(0).decidedUs() / 1_000_000).isEqualTo(firedS);
+    }
+
+    @Test
+    void aRequestIsNoReturnOfOneThatTheRuleItselfHasServed() {
+        Played played = new Stage(folder)
+                .actuators("a/lamp")
+                .rules("bag a/asks\nbag a/done\nbag a/open holds (1)")
+                .rules(lines("rule act; priority safety; when for 10s; rd a/open (1); get a/asks ('go');"
+                        + " do; put a/done (1); end"))
+                .request(1_000, "two", NORMAL, lines("put a/asks ('go'); put a/asks ('go')"))
+                .request(18_000, "third", NORMAL, lines("put a/asks ('go')"))
+                .request(19_000, "cancel", NORMAL, lines("get a/asks ('go')"))
+                .play(40);
+
+        assertThat(played.commits("act"))
+                .extracting(commit -> commit.decidedUs() / 1_000_000)
+                .containsExactly(11L, 29L);
     }
 }

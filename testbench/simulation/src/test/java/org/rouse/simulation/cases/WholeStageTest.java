@@ -8,12 +8,14 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A commit opens a valve at 2 s. That is out of reach for a while, so other things can happen before the next stage. */
@@ -94,6 +96,17 @@ class WholeStageTest {
                 .request(4_000, "other", SAFETY, lines("put " + fan + " ('v', " + speed + ")"));
 
         assertThat(stage.play(60).moves("a/damper")).hasSize(speed == 80 ? 1 : 0);
+    }
+
+    @Test
+    @KnownBug(name = "superseded-command-leaves-its-stage", failsWith = "the damper beside a stopped fan")
+    void aStageDoesNotGoOnWithoutACommandThatWasSuperseded() {
+        Stage stage = plant("normal", "put a/fan ('v', 80); put a/damper ('v', 100)", 6)
+                .request(4_000, "other", SAFETY, lines("put a/fan ('v', 0)"));
+
+        assertThat(stage.play(60).moves("a/damper"))
+                .as("the damper beside a stopped fan")
+                .isEmpty();
     }
 
     private static List<Attempt> followUps(Played played) {

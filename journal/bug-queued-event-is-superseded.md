@@ -1,0 +1,16 @@
+# An event was superseded for waiting behind an older one
+
+**Found** by the independent check on real processes. A press that was newer than a `safety` put was recorded as `superseded`, and not served.
+
+**Cause.** The log has one beginning for all the tuples that wait for a rule. Later events joined those if the output was in another building, or after a failover.
+
+**Fix.** `EventDates` gives each event the earliest time at which it can have occurred, and its firing counts from that. Only events that are not known to be newer are superseded along with the foremost.
+Comparing them with the command's time was passed over, since a rule's home does not know that time for another building. The independent check no longer allows the case.
+
+**Cost.** Each dated event is superseded in an attempt of its own, which wakes no device. No format changes.
+
+**Test.** `NewerThanSafetyTest#anEventIsServedThoughItWaitedBehindOlderOnes`, of whose twelve cases five failed before.
+
+## Still open
+
+The log dates only the events of the rule's own building that expire. A new leader takes any other for as old as its queue, and can still supersede it, with a record. The same class has the expected failure.

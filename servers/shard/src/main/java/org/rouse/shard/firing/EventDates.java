@@ -1,0 +1,75 @@
+package org.rouse.shard.firing;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.QueuedTuples;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
+
+/**
+ * The earliest time at which each of a rule's queued events can have occurred. The log tells it for an event of this building that
+ * expires. Any other is dated only by the leader that saw it come.
+ */
+final class EventDates {
+    static final long UNKNOWN_US = Long.MIN_VALUE;
+
+    /** A later event counts as no newer than the last that had room. */
+    private static final int MOST_A_BAG = 1_024;
+
+    private final LeaderContext context;
+    private final Map<String, NavigableMap<Long, Dated>> byPlace = new HashMap<>(0);
+    private final Map<String, Long> lastPlaces = new HashMap<>(0);
+
+    private record Dated(long id, long atUs) {}
+
+    EventDates(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** @param changedUs when the bag's last change happened, if that was a sample */
+    void follow(String name, @Nullable Long changedUs) {
+        IndexedBag bag = context.state().shardBags().bag(name);
+        if (bag == null) {
+            return;
+        }
+        NavigableMap<Long, Dated> dates = byPlace.computeIfAbsent(name, any -> new TreeMap<>());
+        dates.values().removeIf(dated -> bag.get(dated.id) == null);
+        Entry newest = bag.newest();
+        long place = newest == null ? 0 : place(newest);
+        long before = lastPlaces.computeIfAbsent(
+                name,
+                any -> bag.copyOfEntries().stream().mapToLong(EventDates::place).reduce(0, Math::max));
+        lastPlaces.merge(name, place, Math::max);
+        if (newest != null && place > before && changedUs != null && dates.size() < MOST_A_BAG) {
+            dates.put(place, new Dated(newest.id(), changedUs));
+        }
+    }
+
+    /** A device numbers its samples in the order in which it took them. */
+    long earliestUs(String bag, Entry event) {
+        NavigableMap<Long, Dated> dates = byPlace.get(bag);
+        Map.Entry<Long, Dated> seen = dates == null ? null : dates.floorEntry(QueuedTuples.place(event.id()));
+        return Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, byItsExpiryUs(bag, event));
+    }
+
+    private static long place(Entry entry) {
+        return DeviceTupleIds.isSampled(entry.id()) ? QueuedTuples.place(entry.id()) : 0;
+    }
+
+    private long byItsExpiryUs(String bag, Entry event) {
+        DeviceSpec device = context.plan().devices().get(bag);
+        Long expiresUs =
+                device == null ? null : context.state().device(bag).expiries().get(event.id());
+        int point = device == null ? -1 : Plan.pointIndex(device, event.tuple().get(0));
+        return device == null || expiresUs == null || point < 0
+                ? UNKNOWN_US
+                : expiresUs - device.getPoints(point).getExpiresMs() * 1_000L;
+    }
+}

@@ -1,0 +1,103 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.rules.Priority.NORMAL;
+import static org.rouse.rules.Priority.SAFETY;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+
+/** A safety put shuts the gas at 20 s. Work that begins after that is served, though older work is in its way. */
+class NewerThanSafetyTest {
+    private static final String COOK =
+            "rule cook; when; get a/button ('v', ?x); do; rd a/notes ('lit'); put a/fan ('v', 80); put %s ('v', ?x); end";
+
+    @TempDir
+    Path folder;
+
+    static Stream<Arguments> queues() {
+        return Stream.of("a/gas", "b/gas").flatMap(gas -> Stream.of(0, 1)
+                .flatMap(older -> Stream.of(0, 21, 26).map(killedS -> Arguments.of(gas, older, killedS))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("queues")
+    void anEventIsServedThoughItWaitedBehindOlderOnes(String gas, int older, int killedS) {
+        Stage stage = kitchen(gas)
+                .eventLasting("a/button", 120)
+                .rules(lines(COOK.formatted(gas)))
+                .sample(5_000, "a/button", older, "")
+                .sample(10_000, "a/button", older, "")
+                .sample(25_000, "a/button", 2, "")
+                .request(35_000, "light", NORMAL, lines("put a/notes ('lit')"));
+        if (killedS > 0) {
+            stage.fault("at: " + killedS + "s, do: kill, target: leader a, for: 5s");
+        }
+
+        assertThat(stage.play(90).moves(gas)).doesNotContain(1L).endsWith(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void anEventThatNeverExpiresIsServedBehindAnOlderOne(String gas) {
+        assertThat(lastingEvents(gas).play(90).moves(gas)).doesNotContain(1L).endsWith(2L);
+    }
+
+    @Test
+    @KnownBug(name = "queued-event-is-superseded", failsWith = "the moves of the gas")
+    void anEventThatNeverExpiresKeepsItsDateThroughAFailover() {
+        Stage stage = lastingEvents("b/gas").fault("at: 26s, do: kill, target: leader a, for: 5s");
+
+        assertThat(stage.play(90).moves("b/gas")).as("the moves of the gas").endsWith(2L);
+    }
+
+    private Stage lastingEvents(String gas) {
+        return kitchen(gas)
+                .eventForGood("a/button")
+                .rules(lines(COOK.formatted(gas)))
+                .sample(5_000, "a/button", 0, "")
+                .sample(10_000, "a/button", 1, "")
+                .sample(25_000, "a/button", 2, "")
+                .request(35_000, "light", NORMAL, lines("put a/notes ('lit')"));
+    }
+
+    @Test
+    void aMatchIsServedThoughItWaitedThroughAnOutage() {
+        assertServedAfterAnOutage("a/gas");
+    }
+
+    @Test
+    @KnownBug(name = "outage-supersedes-a-newer-match", failsWith = "the moves of the gas")
+    void aMatchForAnotherBuildingIsServedThoughItWaitedThroughAnOutage() {
+        assertServedAfterAnOutage("b/gas");
+    }
+
+    private void assertServedAfterAnOutage(String gas) {
+        Stage stage = kitchen(gas)
+                .rules(lines(
+                        "rule cook; when; rd a/hob ('v', 1); do; rd a/notes ('lit'); put " + gas + " ('v', 1); end"))
+                .sample(25_000, "a/hob", 1, "")
+                .request(70_000, "light", NORMAL, lines("put a/notes ('lit')"));
+        for (int node = 1; node <= 3; node++) {
+            stage.fault("at: 30s, do: kill, target: coordinator " + node + ", for: 20s");
+        }
+
+        assertThat(stage.play(100).moves(gas)).as("the moves of the gas").endsWith(1L);
+    }
+
+    private Stage kitchen(String gas) {
+        return new Stage(folder)
+                .device("a/hob", "sensor", "0")
+                .actuators("a/fan", "a/gas", "b/gas")
+                .rules("bag a/notes")
+                .request(20_000, "shut", SAFETY, lines("put " + gas + " ('v', 0)"));
+    }
+}
