@@ -198,6 +198,27 @@ class AlarmCauseTest {
         assertThat(shown()).containsExactly("1 at 9, returned, shelved", "2 at 10, shelved");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rd a/co2 (\"v\", > 8); or a/store (1)",
+                "rd a/store (1); or a/co2 (\"v\", > 8)",
+                "rd b/co2 (\"v\", ?t > 8); or a/co2 (\"v\", ?t > 8); if ?t > 9",
+                "rd a/co2 (\"v\", > 8); none a/store (_)",
+                "rd a/co2 (\"v\", ?t); if ?t > 8 or ?t < -5; none b/store (?t)",
+                "rd a/co2 (\"v\", > 8); rd clock (\"year\", > 1900)"
+            })
+    void anAlarmLastsJustAsLongAsItsMatchWhateverKindsOfLineThatHas(String lines) {
+        install("rule hot; when; none a/store (9); " + lines + "; do; alarm \"smoke\"; end");
+        sample(10);
+        acknowledge(1);
+        campus.pass(10_000);
+        assertThat(shown()).containsExactly("1 smoke, acknowledged");
+
+        sample(0);
+        assertThat(shown()).isEmpty();
+    }
+
     @Test
     void aCellsAlarmAlsoGoesToTheRoutesOfTheAlarmsThatItStandsFor() {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder();

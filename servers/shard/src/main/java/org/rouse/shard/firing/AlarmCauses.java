@@ -208,7 +208,8 @@ final class AlarmCauses {
             if (group.stream().anyMatch(line -> line instanceof Line.Seek seek && isBlind(seek))) {
                 unbound.addAll(binds ? first.variables() : Set.of());
             } else if (binds || Collections.disjoint(first.variables(), unbound)) {
-                lines.addAll(group);
+                lines.add(first);
+                group.stream().skip(1).forEach(other -> lines.add(((Line.Seek) other).as(Line.Verb.OR)));
             }
         }
         tests.stream()

@@ -1,0 +1,24 @@
+package org.rouse.shard.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
+
+class TransactionRankTest {
+    @ParameterizedTest
+    @EnumSource(names = {"COMFORT", "NORMAL", "MANUAL"})
+    void aSafetyTransactionLooksFirstThoughTheSameNewsWokeItLast(Urgency lesser) {
+        TransactionRank first =
+                new TransactionRank(0, lesser, TxnId.newBuilder().setCounter(1).build());
+        TransactionRank safety = new TransactionRank(
+                0, Urgency.SAFETY, TxnId.newBuilder().setCounter(2).build());
+
+        first.lookAgain(1_000_000, false);
+        safety.lookAgain(1_002_000, false);
+
+        assertThat(safety.rank()).isLessThan(first.rank());
+    }
+}
