@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
 
 /**
@@ -21,11 +22,12 @@ final class CrowdedTimes {
     }
 
     /** Whether the sight begins such a stretch. Call it before the lines take the sight in. */
-    boolean beginsWith(MatchTimeline.Sight sight, long nowUs) {
+    boolean beginsWith(MatchTimeline.Sight sight, LeaderContext context) {
         if (!Lists.any(tracks, track -> track.hasAny(LineHistory.Step::isCrowded))) {
             changedUs.clear();
             return false;
         }
+        long nowUs = context.steadyUs();
         String bag = sight.changed();
         changedUs.put(bag, nowUs);
         Long atUs = sight.changedUs();

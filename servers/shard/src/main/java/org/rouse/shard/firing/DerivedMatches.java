@@ -81,7 +81,7 @@ final class DerivedMatches {
                 && timedTuples.endsMatch(timeline, sight, trigger.held.servedUs(), trigger.context.steadyUs())) {
             history.cut();
         }
-        if (timeline.crowdedTimes.beginsWith(sight, trigger.context.steadyUs())) {
+        if (timeline.crowdedTimes.beginsWith(sight, trigger.context)) {
             verdicts.cameTooLate(sight.changed());
         }
         Long stepUs = history.observe(sight);
