@@ -330,7 +330,15 @@ public final class RouseClient {
 
     /** As {@link #holds}, with those that commits have yet to make after {@code then}. */
     public Rows<Hold> holdsMadeOrOwed(String after, int devices) {
-        return page("/v1/holds?owed=1&limit=" + devices + "&after=" + encode(after), Hold.class);
+        return holdsMadeOrOwed("", after, devices);
+    }
+
+    /** Those of them that fit a search. */
+    public Rows<Hold> holdsMadeOrOwed(String search, String after, int devices) {
+        return page(
+                "/v1/holds?owed=1&limit=" + devices + "&after=" + encode(after)
+                        + (search.isEmpty() ? "" : "&search=" + encode(search)),
+                Hold.class);
     }
 
     /** The oldest locks and pending parts of a building. */

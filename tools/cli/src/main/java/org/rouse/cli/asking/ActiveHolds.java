@@ -19,7 +19,11 @@ public record ActiveHolds(List<Hold> holds, NavigableSet<String> missing) {
 
     /** With those that commits have yet to make after {@code then}. */
     public static ActiveHolds madeOrOwed(RouseClient client) {
-        return of(after -> client.holdsMadeOrOwed(after, DEVICES_A_PAGE));
+        return madeOrOwed(client, "");
+    }
+
+    public static ActiveHolds madeOrOwed(RouseClient client, String search) {
+        return of(after -> client.holdsMadeOrOwed(search, after, DEVICES_A_PAGE));
     }
 
     private static ActiveHolds of(Function<String, Rows<Hold>> pageAfter) {

@@ -57,7 +57,8 @@ public final class HoldsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         RouseClient client = why.client(cluster);
-        ActiveHolds found = ActiveHolds.of(client, String.join(" ", words));
+        String search = String.join(" ", words);
+        ActiveHolds found = owner == null ? ActiveHolds.of(client, search) : ActiveHolds.madeOrOwed(client, search);
         boolean done = owner == null ? list(found.holds()) : release(client, found.holds(), owner);
         if (!found.missing().isEmpty()) {
             output.progress("No leader answered for " + String.join(", ", found.missing()) + ".");
