@@ -529,11 +529,19 @@ final class Outputs {
         List<Integer> vacant = unsettled.keySet().stream()
                 .filter(point -> at(point).state() instanceof Changed changed
                         && changed.cause() != Cause.NOT_KEPT
-                        && equipment.point(point).isVacant(changed.reading()))
+                        && showsAnEmptiedSlot(point, changed.reading()))
                 .toList();
         if (!vacant.isEmpty()) {
             takeBack(vacant);
         }
+    }
+
+    /** Under an emptied slot there is nothing, or a lower one of Rouse's own. */
+    private boolean showsAnEmptiedSlot(int point, Value reading) {
+        return equipment.point(point).isVacant(reading)
+                || (ownersAt(point).own().contains(reading)
+                        && rank(point, Command.of(reading))
+                                > rank(point, at(point).wanted()));
     }
 
     private void takeBack(Predicate<Actuator> which) {

@@ -65,6 +65,8 @@ public final class SimulatedBridge {
     private final List<Link> links = new ArrayList<>();
     private final Queue<Request> line = new ArrayDeque<>();
 
+    private long wastedUs;
+
     public SimulatedBridge(Loop clock, RandomGenerator random, Habits habits) {
         this.clock = clock;
         this.random = random;
@@ -87,6 +89,11 @@ public final class SimulatedBridge {
             }
         });
         return link;
+    }
+
+    /** How long units that did not answer have held the line. */
+    public long wastedUs() {
+        return wastedUs;
     }
 
     /** As when a switch or the bridge itself restarts. */
@@ -150,9 +157,9 @@ public final class SimulatedBridge {
                     case NO_PATH -> SimulatedDrive.exception(function, 0x0A).pdu();
                     case NO_RESPONSE -> SimulatedDrive.exception(function, 0x0B).pdu();
                 };
-        clock.after(
-                habits.absence == Absence.NO_PATH ? ONE_WAY_US : LINE_TIMEOUT_US,
-                () -> finish(request, request.unit(), answer, () -> {}));
+        long waitUs = habits.absence == Absence.NO_PATH ? ONE_WAY_US : LINE_TIMEOUT_US;
+        wastedUs += waitUs;
+        clock.after(waitUs, () -> finish(request, request.unit(), answer, () -> {}));
     }
 
     private static ByteBuffer strangersAnswer(ByteBuffer request) {

@@ -25,6 +25,7 @@ public final class WiredSoak {
     private static final long LAST_REQUEST_US = 10 * SECOND_US;
 
     private static final long LONGEST_CALM_US = 90 * SECOND_US;
+    private static final int SEEDS_A_DRILL = 5;
 
     /** What a room's equipment speaks. */
     public enum Bus {
@@ -44,6 +45,9 @@ public final class WiredSoak {
                 List<String> findings = PlantJudge.findings(plant.history);
                 plant.room.controllers.forEach(
                         drawn -> findings.addAll(SlotJudge.findings(plant.history, drawn, plant.controller(drawn))));
+                if (findings.isEmpty() && seed % SEEDS_A_DRILL == 0 && hasOutlastedItsBounds(plant)) {
+                    findings.addAll(PlantDrills.findings(plant));
+                }
                 plant.story.addAll(findings);
                 return new Soak.Verdict(seed, findings, plant.commits, plant.aborts, faults);
             } finally {

@@ -145,6 +145,19 @@ class FailedRequestsTest {
         fan.apply(2);
     }
 
+    @Test
+    void aHoldWhoseSlotSomebodyEmptiesIsWrittenAgainAndTheFanTakesASafetyStop() {
+        FanOnTrial<SimulatedController> fan = FanOnTrial.onBacnet(Support.SERVES);
+        fan.apply(40);
+        fan.submit(Urgency.MANUAL, "hold b/fan (\"speed\", 60)");
+        fan.pass(3);
+        fan.equipment.command("speed", 10, null);
+        fan.pass(5);
+
+        assertThat(fan.equipment.value("speed")).isEqualTo(60);
+        assertTakesASafetyStop(fan);
+    }
+
     private static void assertTakesASafetyStop(FanOnTrial<SimulatedController> fan) {
         assertThat(fan.submit(Urgency.SAFETY, "hold b/fan (\"speed\", 0) for 1h")
                         .getOutcome())
