@@ -112,7 +112,7 @@ final class UnloggedBags implements Bags {
             }
         }
         if (isNew || said.heardUpTo != before) {
-            note(device.getName(), said);
+            note(device.getName(), said, takenUs(sample));
         }
         return said.heardUpTo;
     }
@@ -162,12 +162,15 @@ final class UnloggedBags implements Bags {
         return said;
     }
 
-    private void note(String name, Said said) {
+    private void note(String name, Said said, @Nullable Long takenUs) {
         HeardInPause.Builder noted = HeardInPause.newBuilder()
                 .setDevice(name)
                 .setIncarnation(said.incarnation)
                 .setUpTo(said.heardUpTo)
                 .setIsFed(true);
+        if (takenUs != null && context.clusterVersion() >= 5) {
+            noted.setTakenSteadyUs(takenUs);
+        }
         Map<Long, Sampled> inOrder = said.forLimits.headMap(said.heardUpTo, true);
         noted.addAllForLimits(inOrder.values());
         inOrder.clear();

@@ -48,7 +48,10 @@ public final class HeardBags {
     void hear(HeardInPause heard) {
         List<HeardInPause.Sensor> before = sensors(heard.getDevice());
         state.device(heard.getDevice()).heardInPause =
-                heard.toBuilder().clearForLimits().build();
+                heard.toBuilder().clearForLimits().clearTakenSteadyUs().build();
+        if (heard.hasTakenSteadyUs()) {
+            state.shardBags.feed().dateFact(heard.getTakenSteadyUs());
+        }
         if (!before.equals(sensors(heard.getDevice()))) {
             unfed.add(heard.getDevice());
         }

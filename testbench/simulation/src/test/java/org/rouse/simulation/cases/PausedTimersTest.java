@@ -18,7 +18,7 @@ import org.rouse.record.FaultLine;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
 
-/** A {@code when for} match that a pause keeps from firing. */
+/** Matches around a pause, most of them with a timer. */
 class PausedTimersTest {
     private final Path folder;
 
@@ -75,6 +75,21 @@ class PausedTimersTest {
                 .fault("at: 32s, do: kill, target: device a/y");
 
         assertThat(stories(stage)).containsExactly("unreachable");
+    }
+
+    @Test
+    void lateReadingsOfAPausedBuildingMakeNoMatchWithWhatAnotherHoldsAtTheirArrival() {
+        Played played = pausedFrom10To40("rd a/y (\"v\", > 0)", false)
+                .actuators("b/fan")
+                .rules(
+                        "bag b/mode; rule vent; when; rd b/mode (\"on\"); rd a/x (\"v\", > 0); do; put b/fan (\"v\", 1); end")
+                .fault("at: 5s, do: jam, target: device a/x, for: 25s")
+                .sample(12_000, "a/x", 1, "")
+                .sample(18_000, "a/x", 0, "")
+                .request(24_000, "on", 5_000, "put b/mode (\"on\")")
+                .play(120);
+
+        assertThat(played.attempts("vent")).isEmpty();
     }
 
     private Stage pausedFrom10To40(String when, boolean failsOver) {
