@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +113,21 @@ class RestoredReadingsTest {
         assertThat(shop.alarms("b1")).doesNotContain("missed");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoopTakesNoTwoStepsInAPeriodAfterAResume(boolean restores) {
+        apply("rule r; every 1s; when; rd b1/co2 ('ppm', > 0); do; put b1/notes (1); end");
+        for (int round = 0; round < 5; round++) {
+            shop.passMs(230);
+            upset(restores ? shop.backUp() : new byte[0]);
+            List<Long> begunUs = firings().map(Decision::getProposedUs).sorted().toList();
+
+            assertThat(IntStream.range(1, begunUs.size()).mapToObj(at -> begunUs.get(at) - begunUs.get(at - 1)))
+                    .hasSizeGreaterThan(20)
+                    .allMatch(gapUs -> gapUs > 850_000);
+        }
+    }
+
     /** Restores the backup, or only pauses if it is empty, and then resumes. */
     private void upset(byte[] backup) {
         if (backup.length > 0) {
@@ -131,6 +148,10 @@ class RestoredReadingsTest {
     }
 
     private Decision lastFiring() {
+        return firings().max(Comparator.comparingLong(Decision::getProposedUs)).orElseThrow();
+    }
+
+    private Stream<Decision> firings() {
         return shop
                 .ask(
                         "b1",
@@ -138,9 +159,7 @@ class RestoredReadingsTest {
                 .getDecisions()
                 .getDecisionsList()
                 .stream()
-                .filter(decision -> decision.getRule().equals("r") && decision.getOutcome() == Outcome.COMMITTED)
-                .max(Comparator.comparingLong(Decision::getProposedUs))
-                .orElseThrow();
+                .filter(decision -> decision.getRule().equals("r") && decision.getOutcome() == Outcome.COMMITTED);
     }
 
     private void sense(long ppm) {
