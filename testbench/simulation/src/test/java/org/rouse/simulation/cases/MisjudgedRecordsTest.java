@@ -84,7 +84,7 @@ class MisjudgedRecordsTest {
                 .request(1_000, "lock", 4_000, "rd a/x (\"v\", 0); put a/gate (\"v\", 1)")
                 .fault("at: 1300ms, do: jam, target: device a/x, for: 6s");
         for (int change = 1; change <= 100; change++) {
-            stage.sample(1_400 + 20L * change, "a/x", 7 * (change % 2), "");
+            stage.sample(1_400 + 20L * change, "a/x", 7L * (change % 2), "");
         }
         Played played = stage.playUnjudged(60);
 
