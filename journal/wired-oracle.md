@@ -38,11 +38,23 @@ Later, 3 of 20,000 were real: two of a `release` shown applied before the hold's
 
 ## How much it sees
 
-Eight of the planted Modbus bugs were run against CI's 300 seeds alone, and five were caught. These were not, and rest on their own tests: `fights-after-restart`, `dead-unit-takes-the-line` and `restart-shows-as-override`. Why they pass was not traced.
+Eight of the planted Modbus bugs were run against CI's 300 seeds alone, and five were caught. These were not, and rest on their own tests: `fights-after-restart`, `dead-unit-takes-the-line` and `restart-shows-as-override`. The judge looks once a second, excuses a restart in a gateway's outage, and does not time the line.
+So every fifth seed now ends with `PlantDrills`, which catch the three, for example at the seeds 85, 95 and 70.
 
 ## The sweep
 
 At `db5568e3`, `./rouse soak --wired --seeds 20000` drew 47,514 faults and 192,678 commits, and every promise held. These are the seeds that the fixes were made on, so new ones may find more.
+
+After 0.4.0, 5,000 seeds of each kind were run from 84000001. All of `--mqtt` passed. Three of `--wired` failed a first bound of the drills, which forgot that two dead units get a quarter of the line. These failed too:
+
+| seed | what its story shows |
+|---|---|
+| `--bacnet` 84001510, 84002097 | [An emptied slot](bug-emptied-slot-refuses-a-safety-stop.md), since mended. |
+| `--wired` 84002272 | A drive restarted while its gateway was down, and a person then set it before the gateway had read the restart. The value was written over. |
+| `--bacnet` 84000482 | A hold ended 2.6 s after two overlapping hangs of the disk, on which the gateway had started. The judge counts only the first against the start. |
+| `--bacnet` 84002115 | Somebody wrote to a slot 2 ms after the gateway, before its read-back. The value passed for the controller's version of the hold, and was erased with it. |
+
+`--wired` 7202081 fails because brief holds with a shared start end in an outage of all coordinators, which the judge does not model.
 
 ## In detail
 
