@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.MqttSpec;
+import org.rouse.proxy.ReportQueue;
 import org.rouse.tuples.Value;
 
 /**
@@ -37,6 +38,8 @@ final class DeviceReports {
 
     /** The fields of the last message, if it was live and could be read. */
     private Map<Integer, Value> justBefore = Map.of();
+
+    private Map<Integer, Value> lastBelieved = Map.of();
 
     /** Null after a gap. */
     private @Nullable ReportStamp previous;
@@ -126,6 +129,20 @@ final class DeviceReports {
         return kind;
     }
 
+    /** The fields that counted in the last report. */
+    Map<Integer, Value> lastBelieved() {
+        return lastBelieved;
+    }
+
+    /** The time of the report that has just come, or null if it bore none. */
+    ReportQueue.@Nullable Stamp lastStamp(long nowUs, long wallUs) {
+        if (newest == null || !newest.isTime()) {
+            return null;
+        }
+        long saysUs = 1_000 * Math.max(0, Math.min(newest.number(), Long.MAX_VALUE / 4_000));
+        return new ReportQueue.Stamp(saysUs, nowUs, wallUs - saysUs);
+    }
+
     /** How many reports there have been. */
     long count() {
         return count;
@@ -186,6 +203,7 @@ final class DeviceReports {
     }
 
     private Kind believe(Map<Integer, Value> values) {
+        lastBelieved = values;
         values.forEach((point, value) -> reported.put(point, new Dated(value, heardUs, echoed.containsKey(point))));
         return Kind.REPORT;
     }

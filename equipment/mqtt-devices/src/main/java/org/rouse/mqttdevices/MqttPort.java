@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.rouse.messages.proto.MqttExtraSpec;
 import org.rouse.messages.proto.MqttSpec;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Port;
+import org.rouse.proxy.ReportQueue;
 import org.rouse.tuples.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,10 @@ final class MqttPort implements Port {
     private final Runnable unfollow;
     private final Map<Integer, Sent> sent = new HashMap<>();
     private final Map<String, Long> complainedUs = new HashMap<>();
+    private final ReportQueue queue = new ReportQueue();
+    /** What each sensor will show once the queue has been taken. */
+    private final Map<Integer, Value> queued = new HashMap<>();
+
     private IntConsumer listener = point -> {};
     private long requests;
     private long answered;
@@ -117,6 +123,11 @@ final class MqttPort implements Port {
     }
 
     @Override
+    public ReportQueue reports() {
+        return queue;
+    }
+
+    @Override
     public void hurry(Urgency urgency) {}
 
     @Override
@@ -160,6 +171,8 @@ final class MqttPort implements Port {
                     .or(() -> field.isActuator() ? Optional.empty() : Optional.of(field.noReading()))
                     .ifPresent(value -> byPoint.put(point, value));
         }
+        queued.entrySet()
+                .removeIf(each -> !each.getValue().equals(byPoint.getOrDefault(each.getKey(), each.getValue())));
         return new Readings(byPoint, Map.of(), mayBeEchoes);
     }
 
@@ -178,11 +191,14 @@ final class MqttPort implements Port {
     }
 
     private void take(TopicInbox.Message message, long atUs) {
+        if (message.followsGap() && reports.count() > 0) {
+            queue.lose();
+        }
         try {
             switch (reports.take(message, atUs, loop.nowUs(), loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
-                case REPORT -> IntStream.range(0, fields.size()).forEach(listener);
+                case REPORT -> passOn();
                 case PARTLY_CACHED -> {
-                    IntStream.range(0, fields.size()).forEach(listener);
+                    passOn();
                     complain("counts only for the fields that have changed", CACHES);
                 }
                 case KEPT_ECHO ->
@@ -200,6 +216,16 @@ final class MqttPort implements Port {
         } catch (BadPayloadException bad) {
             complain("is ignored", String.valueOf(bad.getMessage()));
         }
+    }
+
+    private void passOn() {
+        Map<Integer, Value> changes = new TreeMap<>(reports.lastBelieved());
+        changes.entrySet()
+                .removeIf(each -> fields.get(each.getKey()).isActuator()
+                        || each.getValue().equals(queued.get(each.getKey())));
+        queued.putAll(changes);
+        queue.add(changes, reports.lastStamp(loop.nowUs(), loop.wallUs()));
+        IntStream.range(0, fields.size()).forEach(listener);
     }
 
     private void complain(String verdict, String why) {

@@ -136,9 +136,9 @@ final class Commits {
         }
         told.headMap(memory.floor()).clear();
         List.copyOf(open.values()).stream()
-                .filter(part -> isSettled || hasOvertaken(part))
+                .filter(part -> (isSettled || hasOvertaken(part)) && !isWithheld(part))
                 .forEach(this::finish);
-        if (isSettled) {
+        if (isSettled && !outputs.lost().hasWithheld()) {
             resumedFrom = Long.MAX_VALUE;
         }
         waiting.keySet().removeIf(number -> memory.lock(number) == null);
@@ -265,6 +265,17 @@ final class Commits {
                     .ifPresent(reading -> outputs.change(
                             point, output -> output.saw(mapped, new Actuator.Seen(reading, loop.nowUs(), 0))));
         }
+    }
+
+    /** A part from before a start is known only by the tuples that it has left. */
+    private boolean isWithheld(Part part) {
+        return outputs.lost().points().stream()
+                .filter(outputs.lost()::isWithheld)
+                .anyMatch(point -> {
+                    Command wanted = outputs.at(point).wanted();
+                    return (wanted != null && partOf(wanted.tuple()) == part.commit.getNumber())
+                            || part.ops.stream().anyMatch(op -> op.writes() && op.point() == point);
+                });
     }
 
     private boolean hasOvertaken(Part part) {

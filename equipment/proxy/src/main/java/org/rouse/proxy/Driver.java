@@ -178,18 +178,24 @@ final class Driver {
                 : outputs.override().isPresent() ? BoardCondition.OVERRIDE : BoardCondition.OK;
     }
 
+    boolean isFitButForInterlocks() {
+        return answers() && ownFault().isEmpty() && outputs.override().isEmpty();
+    }
+
     Optional<Value> reading(int point) {
         return Optional.ofNullable(readings.get(point));
     }
 
     private Optional<String> fault() {
+        return ownFault().or(() -> Optional.of("an interlock keeps it from being written its commands again")
+                .filter(why -> lease.isWithheldForLong() && outputs.override().isEmpty()));
+    }
+
+    private Optional<String> ownFault() {
         return plan.first(batch -> batch.refusal != null)
                 .map(batch -> "it refuses to be read: " + batch.refusal)
                 .or(() -> outputs.reports().first(Port.Control.FAULTY))
-                .or(() -> outputs.refusal()
-                        .or(() -> Optional.of("an interlock keeps it from being written its commands again")
-                                .filter(why -> lease.isWithheldForLong()))
-                        .filter(why -> outputs.override().isEmpty()));
+                .or(() -> outputs.refusal().filter(why -> outputs.override().isEmpty()));
     }
 
     private void changed(int point) {

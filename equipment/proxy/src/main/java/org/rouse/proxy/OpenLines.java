@@ -88,6 +88,12 @@ final class OpenLines {
         later.computeIfPresent(point, (same, commands) -> new ArrayDeque<>());
     }
 
+    void remove(int point) {
+        points.removeIf(each -> each == point);
+        later.remove(point);
+        partRanks.remove(point);
+    }
+
     void clear() {
         points.clear();
         later.clear();

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class Outputs {
     private final Map<Integer, Value> lastReadings = new HashMap<>();
     private final Map<Integer, SlotOwners> owners = new HashMap<>();
 
+    private final LostOutputs lost = new LostOutputs();
     private final OpenLines lines = new OpenLines();
     /** The points of parts from before a start. */
     private final Set<Integer> inherited = new HashSet<>();
@@ -127,6 +129,35 @@ final class Outputs {
         return lines.last(point).orElse(at(point).wanted());
     }
 
+    LostOutputs lost() {
+        return lost;
+    }
+
+    /** Takes the lost outputs that an interlock forbids out of line, each with the later lines of its part, and puts the others back. */
+    void withhold(Predicate<Integer> isForbidden) {
+        Set<Integer> withheld = new TreeSet<>();
+        for (int point : lost.points().stream().filter(isForbidden).toList()) {
+            lost.points().stream()
+                    .filter(other -> other == point
+                            || (wantedPart(point) > 0
+                                    && wantedPart(other) == wantedPart(point)
+                                    && wantedTuple(other) > wantedTuple(point)))
+                    .forEach(withheld::add);
+        }
+        for (int point : withheld) {
+            wantAtOnce(point, wantedAtLast(point));
+            lines.remove(point);
+        }
+        List<Integer> freed = lost.withholdOnly(withheld);
+        if (!freed.isEmpty()) {
+            putInLine(freed);
+        }
+    }
+
+    boolean owesOnlyWhatIsWithheld() {
+        return lines.isEmpty() && unsettled.keySet().stream().allMatch(lost::isWithheld);
+    }
+
     Signals signals() {
         return signals;
     }
@@ -182,6 +213,9 @@ final class Outputs {
                     || (stood != null && !stood.command().value().equals(command.value()));
             if (differs || isUnacknowledged.test(command)) {
                 open.add(point);
+            }
+            if (at(point).state() instanceof Owed) {
+                lost.add(point);
             }
             if (isUnacknowledged.test(command)) {
                 inherited.add(point);
@@ -494,6 +528,11 @@ final class Outputs {
                 .orElse(ReadbackCheck.UNRANKED));
     }
 
+    private long wantedTuple(int point) {
+        Command wanted = at(point).wanted();
+        return wanted == null ? 0 : wanted.tuple();
+    }
+
     private long wantedPart(int point) {
         Command wanted = at(point).wanted();
         return wanted == null ? 0 : DeviceTupleIds.partNumber(wanted.tuple());
@@ -551,6 +590,7 @@ final class Outputs {
     private void takeBack(List<Integer> points) {
         hasLostCommands |= !points.isEmpty();
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
+        points.stream().filter(unsettled::containsKey).forEach(lost::add);
         putInLine(points);
     }
 
@@ -577,6 +617,11 @@ final class Outputs {
     private void put(int point, Actuator output) {
         if (!output.equals(all.put(point, output))) {
             unsettled.compute(point, (same, before) -> output.state() instanceof Actuator.Standing ? null : output);
+            if (output.wanted() == null
+                    || output.state() instanceof Actuator.Standing
+                    || output.state() instanceof Actuator.Taken) {
+                lost.remove(point);
+            }
             unstored.add(point);
             touch();
         }

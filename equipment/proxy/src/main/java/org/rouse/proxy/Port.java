@@ -33,6 +33,11 @@ public interface Port {
         return false;
     }
 
+    /** What the sensors have reported between readings, if the equipment speaks of its own accord. */
+    default ReportQueue reports() {
+        return new ReportQueue();
+    }
+
     /** Raises the urgency of a request that still waits for its turn. */
     void hurry(Urgency urgency);
 

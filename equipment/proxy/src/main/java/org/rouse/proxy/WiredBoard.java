@@ -17,6 +17,7 @@ final class WiredBoard implements BoardServices {
     private final EquipmentStore store;
     private final Runnable onWritten;
     private final long bootUs;
+    private long setBackUs;
 
     WiredBoard(Equipment equipment, Loop loop, Driver driver, EquipmentStore store, Runnable onWritten) {
         this.equipment = equipment;
@@ -34,7 +35,17 @@ final class WiredBoard implements BoardServices {
 
     @Override
     public long uptimeUs() {
-        return loop.nowUs() - bootUs;
+        return Math.max(0, loop.nowUs() - bootUs - setBackUs);
+    }
+
+    /** The samples that this work numbers are dated so long ago. */
+    void earlierBy(long ageUs, Runnable work) {
+        setBackUs = ageUs;
+        try {
+            work.run();
+        } finally {
+            setBackUs = 0;
+        }
     }
 
     @Override

@@ -1,16 +1,14 @@
 package org.rouse.proxy;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
-import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.commit.Notice;
 import org.rouse.device.commit.Verdict;
@@ -20,13 +18,16 @@ import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.StoredTuple;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
 import org.rouse.gateway.cell.MessageTranslator;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.LostCommand;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
@@ -69,7 +70,7 @@ final class WiredDevice {
     private final Commits commits;
     private final ShardTalk talk;
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
-    private final Map<Integer, Value> sensed = new HashMap<>();
+    private final SensorFeed sensors;
     private long nonce;
     private long complainUs = Long.MIN_VALUE;
     private Loop.@Nullable Timer holdTimer;
@@ -101,11 +102,16 @@ final class WiredDevice {
         memory = image.memory();
         journal = new Journal(board, image);
         OwedReadings owed = new OwedReadings();
-        voter = new Voter(memory, journal, ops -> board.isFit() || getsPastTheOverride(ops), owed::has);
+        voter = new Voter(
+                memory,
+                journal,
+                ops -> board.isFit() || getsPastTheOverride(ops) || getsPastWithheldOutputs(ops),
+                owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
         talk = new ShardTalk(board, memory, journal, sampler, driver, share, shard);
+        sensors = new SensorFeed(equipment, loop, port.reports(), board, memory, sampler, talk);
         commits = new Commits(
                 equipment,
                 loop,
@@ -262,17 +268,48 @@ final class WiredDevice {
     }
 
     private void surveyed(Driver.Round round) {
-        talk.surveyed(round.endsBlindTime());
-        round.readings().forEach((point, value) -> {
-            if (!equipment.point(point).isActuator() && !value.equals(sensed.put(point, value))) {
-                sampler.sampled(new Reading(point, value, 0));
-            }
-        });
-        sampler.fitnessChanged();
-        // While a write is owed the equipment is not yet as the bag says, so only a refusal can be given.
-        if (driver.answers() && (!(outputs.isBusy() || commits.isBusy()) || !board.isFit())) {
-            asked.values().removeIf(part -> driver.lookAt(part.points(), part.afterRequest) && judge(part));
+        sensors.surveyed(round, driver.answers());
+        if (driver.answers()) {
+            asked.values()
+                    .removeIf(part ->
+                            canBeJudged(part) && driver.lookAt(part.points(), part.afterRequest) && judge(part));
         }
+    }
+
+    /** While a write is owed or a report waits, the equipment is not yet as the bag says, so only a refusal can be given. */
+    private boolean canBeJudged(Asked part) {
+        List<Op> ops = MessageTranslator.ops(part.prepare.getOpsList());
+        if (sensors.isBehind()
+                && ops.stream().anyMatch(op -> !equipment.point(op.point()).isActuator())) {
+            return false;
+        }
+        return getsPastWithheldOutputs(ops)
+                ? outputs.owesOnlyWhatIsWithheld() && !commits.isBusy()
+                : !(outputs.isBusy() || commits.isBusy()) || !board.isFit();
+    }
+
+    /** Whether an interlock's wait is all that is amiss, and the part reads no output that waits. So a stop is taken. */
+    private boolean getsPastWithheldOutputs(List<Op> ops) {
+        return outputs.lost().hasWithheld()
+                && driver.isFitButForInterlocks()
+                && ops.stream()
+                        .filter(op -> op instanceof Op.Rd || op instanceof Op.None)
+                        .noneMatch(op -> outputs.lost().isWithheld(op.point()));
+    }
+
+    /** The lost commands as the shard is to judge them. One that is not the top of its priority array goes without its value. */
+    private List<LostCommand> lostCommands() {
+        List<LostCommand> commands = new ArrayList<>();
+        for (int point : outputs.lost().points()) {
+            LostCommand.Builder lost = LostCommand.newBuilder().setPoint(equipment.nameOf(point));
+            StoredTuple top = memory.output(point);
+            Actuator.Command wanted = outputs.at(point).wanted();
+            if (top != null && wanted != null && top.id() == wanted.tuple()) {
+                lost.setValue(Protos.data(top.value()));
+            }
+            commands.add(lost.build());
+        }
+        return commands;
     }
 
     /** Whether each of the part's commands outranks whoever else has the equipment, and it reads no output that is not as commanded. */
@@ -373,6 +410,10 @@ final class WiredDevice {
 
     private void turn(Runnable work) {
         work.run();
+        if (!memory.isBlank() && driver.answers()) {
+            sensors.tick();
+        }
+        heedInterlocks();
         do {
             for (Notice notice : voter.takeNotices()) {
                 if (notice instanceof Notice.Applied applied) {
@@ -384,9 +425,7 @@ final class WiredDevice {
             commits.timeHolds();
             outputs.file().flush();
         } while (commits.advance());
-        if (!memory.isBlank() && driver.answers()) {
-            sampler.tick();
-        }
+        heedInterlocks();
         asked.headMap(memory.floor()).clear();
         Set<Integer> watched = new HashSet<>();
         memory.locks().forEach(lock -> lock.ops().forEach(op -> watched.add(op.point())));
@@ -417,6 +456,11 @@ final class WiredDevice {
                 || asked.values().stream()
                         .anyMatch(part -> part.prepare.getEffort().getUrgency() == Effort.Lane.SAFETY);
         driver.attend(new Driver.Attention(watched, forSafety, lapseUs));
+    }
+
+    private void heedInterlocks() {
+        lease.mustRewrite(lostCommands());
+        outputs.withhold(point -> lease.withholds(equipment.nameOf(point)));
     }
 
     private void cancelHoldTimer() {

@@ -1,12 +1,15 @@
 package org.rouse.proxy;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
 import org.rouse.messages.proto.LeaseRequest;
+import org.rouse.messages.proto.LostCommand;
 import org.rouse.platform.Loop;
 
 /**
@@ -42,6 +45,11 @@ final class WriteLease {
     /** Since when the registers have been seen to hold what this gateway wrote, and nothing else. */
     private long watchedSinceUs = Long.MAX_VALUE;
 
+    private List<LostCommand> lost = List.of();
+    private List<LostCommand> toldLost = List.of();
+    /** The points that no answer since {@code movedUs} has allowed. */
+    private final Set<String> withheld = new HashSet<>();
+
     private int toldIncarnation;
     private List<KnownOutput> told = List.of();
 
@@ -56,8 +64,26 @@ final class WriteLease {
 
     /** The registers have lost their commands, so the shard is to judge by their interlocks before any is written again. */
     void askAnew() {
-        movedUs = loop.nowUs();
+        // A request of this very instant may have left already, and its answer must not count.
+        movedUs = Math.max(movedUs, Math.max(loop.nowUs(), askedUs + 1));
         askedUs = LONG_AGO;
+        withheld.clear();
+    }
+
+    /** These are to be written again. An answer covers only the values that its request had. */
+    void mustRewrite(List<LostCommand> commands) {
+        if (!commands.equals(lost)) {
+            if (!Set.copyOf(lost).containsAll(commands)) {
+                askAnew();
+            }
+            lost = commands;
+            withheld.retainAll(commands.stream().map(LostCommand::getPoint).toList());
+            withheldSinceUs = commands.isEmpty() ? Long.MAX_VALUE : withheldSinceUs;
+        }
+    }
+
+    boolean withholds(String point) {
+        return withheld.contains(point);
     }
 
     boolean permitsLines() {
@@ -69,11 +95,13 @@ final class WriteLease {
     }
 
     void granted(Lease lease) {
-        if (lease.getLastsMs() == 0) {
-            withheldSinceUs = Math.min(withheldSinceUs, loop.nowUs());
-            return;
+        if (lease.getAskedUs() >= movedUs) {
+            if (grantAskedUs < movedUs) {
+                lost.forEach(command -> withheld.add(command.getPoint()));
+            }
+            withheld.retainAll(lease.getWithheldList());
+            withheldSinceUs = withheld.isEmpty() ? Long.MAX_VALUE : Math.min(withheldSinceUs, loop.nowUs());
         }
-        withheldSinceUs = Long.MAX_VALUE;
         grantAskedUs = Math.max(grantAskedUs, lease.getAskedUs());
         long lastsUs = lease.getLastsMs() * 1_000L;
         untilUs = Math.max(untilUs, lease.getAskedUs() + lastsUs);
@@ -104,23 +132,27 @@ final class WriteLease {
      */
     void speak(int incarnation, Supplier<List<KnownOutput>> known, boolean mayWriteSoon, boolean isMidPart) {
         long nowUs = loop.nowUs();
-        withheldSinceUs = isMidPart ? withheldSinceUs : Long.MAX_VALUE;
         if (isMidPart && isHeld() && incarnation == toldIncarnation && nowUs - askedUs < ASK_AGAIN_US) {
             return;
         }
         List<KnownOutput> outputs = known.get();
         boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
-        boolean wanted = watchIsNew || (mayWriteSoon && (nowUs >= renewUs || !permitsLines()));
+        boolean wanted = watchIsNew || !withheld.isEmpty() || (mayWriteSoon && (nowUs >= renewUs || !permitsLines()));
         boolean differs = !outputs.equals(told);
-        boolean isNews =
-                incarnation != toldIncarnation || (differs && !steady(outputs).equals(steady(told)));
+        boolean isNews = incarnation != toldIncarnation
+                || !lost.equals(toldLost)
+                || (differs && !steady(outputs).equals(steady(told)));
         if (isNews || nowUs - askedUs >= (wanted ? ASK_AGAIN_US : differs ? READING_AGAIN_US : IDLE_REQUEST_US)) {
-            askedUs = nowUs;
+            askedUs = Math.max(nowUs, movedUs);
+            toldLost = lost;
             toldIncarnation = incarnation;
             told = outputs;
             shard.accept(GatewayItem.newBuilder()
                     .setIncarnation(incarnation)
-                    .setLeaseRequest(LeaseRequest.newBuilder().setAskedUs(nowUs).addAllOutputs(outputs)));
+                    .setLeaseRequest(LeaseRequest.newBuilder()
+                            .setAskedUs(askedUs)
+                            .addAllOutputs(outputs)
+                            .addAllLost(lost)));
         }
     }
 

@@ -164,7 +164,14 @@ final class ShardLeader {
         inspector = new Inspector(context, participant, firings, cells);
         errorContainment = new ErrorContainment(context, host, peers, home, firings);
         health = new LeaderHealth(
-                context, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
+                context,
+                cells,
+                firings,
+                home,
+                participant.sweeps(),
+                participant.wideRounds(),
+                leases.rewrites(),
+                host::conditions);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */

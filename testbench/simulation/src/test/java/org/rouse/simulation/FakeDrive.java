@@ -62,7 +62,7 @@ final class FakeDrive {
         return new EquipmentHost(gateway, loop, random, List.of(new ModbusAdapter(network, loop)), diskAt(loop));
     }
 
-    private EquipmentDisk diskAt(Loop loop) {
+    EquipmentDisk diskAt(Loop loop) {
         return new EquipmentDisk() {
             @Override
             public boolean isReady(DeviceSpec device, long layout) {

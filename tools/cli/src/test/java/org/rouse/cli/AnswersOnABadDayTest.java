@@ -178,6 +178,16 @@ class AnswersOnABadDayTest {
         assertThat(ran.out() + ran.err()).contains("knows of no site").doesNotContain("rouse apply");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"alarms", "status"})
+    void aBuildingWithoutALeaderMakesTheListingFail(String command) {
+        reply(200, """
+                {"node": "coordinator-1", "catalog_leader": "coordinator-1", "coordinators": [], "buildings": [
+                  {"name": "b1", "members": [], "alarms": []}]}""");
+
+        assertThat(rouse(command).code()).isEqualTo(1);
+    }
+
     @Test
     void twoPartsThatWaitOnOneBagAreTwoAlarms() {
         replyWithAlarms("its part of b1.1.1", "its part of b1.1.2");

@@ -1,6 +1,7 @@
 package org.rouse.shard.clients;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.interlock.InterlockStatus;
 import org.rouse.shard.interlock.JoinOrder;
+import org.rouse.shard.interlock.RewriteOrder;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.BranchExpiry;
 import org.rouse.shard.participant.WideRounds;
@@ -36,6 +38,7 @@ public final class LeaderHealth {
     private final Firings firings;
     private final Home home;
     private final BranchExpiry sweeps;
+    private final RewriteOrder rewrites;
     private final LoggedAlarms logged;
     private final Function<BuildingPlan, List<Alarm>> ofMachines;
 
@@ -46,6 +49,7 @@ public final class LeaderHealth {
             Home home,
             BranchExpiry sweeps,
             WideRounds wideRounds,
+            RewriteOrder rewrites,
             Function<BuildingPlan, List<Alarm>> ofMachines) {
         this.ofMachines = ofMachines;
         logged = new LoggedAlarms(context, firings.watermarks(), this::conditions, firings::lastingCauses);
@@ -56,6 +60,7 @@ public final class LeaderHealth {
         this.firings = firings;
         this.home = home;
         this.sweeps = sweeps;
+        this.rewrites = rewrites;
     }
 
     public void tick() {
@@ -148,9 +153,9 @@ public final class LeaderHealth {
                         "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
             }
         }
-        new JoinOrder(context)
-                .alarms()
-                .forEach((device, text) -> status.addAlarms(deviceAlarms.alarm("waiting", device, text, nowUs)));
+        Map<String, String> heldBack = rewrites.alarms();
+        heldBack.putAll(new JoinOrder(context).alarms());
+        heldBack.forEach((device, text) -> status.addAlarms(deviceAlarms.alarm("waiting", device, text, nowUs)));
         new InterlockStatus(context)
                 .alarms()
                 .forEach((interlock, text) ->

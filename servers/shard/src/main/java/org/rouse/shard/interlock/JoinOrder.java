@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Op;
-import org.rouse.rules.Fitness;
 import org.rouse.shard.leading.LeaderContext;
 
 /**
@@ -48,14 +47,6 @@ public final class JoinOrder {
                         "an interlock keeps it from joining, and so from all but safe commands, until "
                                 + awaited.iterator().next()
                                 + " has joined; mend that device, or give this one a safe value");
-            } else if (context.state().device(device).condition() == Fitness.FAULT) {
-                new RewriteOrder(context)
-                        .awaitedBy(device, any -> true).stream()
-                                .findFirst()
-                                .ifPresent(other -> texts.put(
-                                        device,
-                                        "an interlock keeps it from being written its commands again until " + other
-                                                + " is seen to be safe; mend that device"));
             }
         }
         return texts;

@@ -99,6 +99,10 @@ final class PlayedOutput {
         return outlook.valueOf(command);
     }
 
+    boolean isUnsafeAt(Value command) {
+        return isUnsafe(outlook.written().apply(command));
+    }
+
     void caughtUp() {
         hasCaughtUp = true;
     }

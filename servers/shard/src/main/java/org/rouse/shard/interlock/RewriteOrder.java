@@ -2,18 +2,20 @@ package org.rouse.shard.interlock;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.rouse.messages.Protos;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.LostCommand;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ActuatorPositions;
-import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Value;
 
 /**
@@ -25,62 +27,100 @@ public final class RewriteOrder {
     private final LeaderContext context;
     private final InterlockStatus status;
 
+    /** By device and point, as the last requests for leases had them. A new leader is told again. */
+    private final Map<String, Map<String, LostCommand>> lost = new TreeMap<>();
+
     public RewriteOrder(LeaderContext context) {
         this.context = context;
         status = new InterlockStatus(context);
     }
 
+    /** Takes what the device's gateway has to write again now. */
+    public void told(String device, List<LostCommand> commands) {
+        Map<String, LostCommand> byPoint = new TreeMap<>();
+        commands.stream()
+                .filter(command -> context.plan().interlocks().names(device, command.getPoint()))
+                .forEach(command -> byPoint.put(command.getPoint(), command));
+        lost.compute(device, (same, before) -> byPoint.isEmpty() ? null : byPoint);
+    }
+
     /**
-     * The devices for which this one waits. Of some that wait for each other, the first to ask goes.
+     * For each of the device's points that has to wait, the devices that it waits for.
      *
      * @param isFresh whether a piece of wired equipment has been read since this one was
      */
-    public Set<String> awaitedBy(String device, Predicate<String> isFresh) {
-        Set<String> awaited = awaitedAtOnceBy(device, isFresh);
-        Set<String> reached = new HashSet<>(awaited);
-        for (ArrayDeque<String> open = new ArrayDeque<>(awaited); !open.isEmpty(); ) {
-            awaitedAtOnceBy(open.remove(), any -> true).stream()
-                    .filter(reached::add)
-                    .forEach(open::add);
-        }
-        return reached.contains(device) ? Set.of() : awaited;
-    }
-
-    /** A pending part has just been judged, and has a time limit. A command that may be an exempt rule's must not wait. */
-    private Set<String> awaitedAtOnceBy(String device, Predicate<String> isFresh) {
-        Set<String> awaited = new TreeSet<>();
-        for (Interlock interlock : context.plan().interlocks().on(device)) {
-            if (!interlock.exempt().isEmpty() || !wouldMove(device, interlock)) {
-                continue;
+    public Map<String, Set<String>> awaitedBy(String device, Predicate<String> isFresh) {
+        Map<String, Set<String>> awaited = new TreeMap<>();
+        lost.getOrDefault(device, Map.of()).forEach((point, command) -> {
+            for (Interlock interlock : context.plan().interlocks().on(device)) {
+                if (endangers(device, command, interlock) && !isExempt(device, command, interlock)) {
+                    doubted(device, interlock, isFresh)
+                            .forEach(other -> awaited.computeIfAbsent(point, first -> new TreeSet<>())
+                                    .add(other));
+                }
             }
-            List<List<PlayedOutput>> terms = status.outputs(interlock, List.of());
-            List<List<String>> doubts = terms.stream()
-                    .filter(term -> term.stream().noneMatch(PlayedOutput::isCommandedUnsafe))
-                    .map(term -> term.stream()
-                            .filter(output -> !output.device.equals(device) && !isSeenSafe(output, isFresh))
-                            .map(output -> output.device)
-                            .toList())
-                    .toList();
-            if (doubts.stream().noneMatch(List::isEmpty)) {
-                doubts.forEach(awaited::addAll);
-            }
-        }
+        });
         return awaited;
     }
 
-    /** Whether one of the device's outputs was last read at a safe value, and has an unsafe command that is not pending. */
-    private boolean wouldMove(String device, Interlock interlock) {
-        DeviceState state = context.state().device(device);
-        return state.pending().isEmpty()
-                && interlock.terms().stream()
-                        .filter(term -> term.devices().contains(device))
-                        .anyMatch(term -> {
-                            Value seen = OutputOutlook.seen(state, term.point());
-                            return seen != null
-                                    && !term.condition().accepts(seen)
-                                    && term.condition()
-                                            .accepts(status.output(device, term).commanded());
-                        });
+    /** The text of an alarm for each device that has waited for long. */
+    public Map<String, String> alarms() {
+        Map<String, String> texts = new TreeMap<>();
+        for (String device : lost.keySet()) {
+            awaitedBy(device, any -> true).values().stream()
+                    .flatMap(Set::stream)
+                    .findFirst()
+                    .filter(other -> context.state().device(device).condition() == Fitness.FAULT)
+                    .ifPresent(other -> texts.put(
+                            device,
+                            "an interlock keeps it from being written its commands again until " + other
+                                    + " is seen to be safe; mend that device"));
+        }
+        return texts;
+    }
+
+    /** Empty if some term is seen to be safe, or if the commands themselves break the interlock, so that no wait would help. */
+    private List<String> doubted(String device, Interlock interlock, Predicate<String> isFresh) {
+        List<List<String>> doubts = status.outputs(interlock, List.of()).stream()
+                .filter(term -> term.stream().noneMatch(PlayedOutput::isCommandedUnsafe))
+                .map(term -> term.stream()
+                        .filter(output -> isLost(output)
+                                || !(output.device.equals(device) ? showsSafe(output) : isSeenSafe(output, isFresh)))
+                        .map(output -> output.device)
+                        .toList())
+                .toList();
+        return doubts.stream().anyMatch(List::isEmpty)
+                ? List.of()
+                : doubts.stream().flatMap(List::stream).toList();
+    }
+
+    private boolean endangers(String device, LostCommand command, Interlock interlock) {
+        return interlock.terms().stream()
+                .filter(term -> term.devices().contains(device) && term.point().equals(command.getPoint()))
+                .anyMatch(term -> !command.hasValue()
+                        || status.output(device, term).isUnsafeAt(Protos.value(command.getValue())));
+    }
+
+    private boolean isExempt(String device, LostCommand command, Interlock interlock) {
+        return context.state().device(device).safetyCommands(Protos.data(Value.of(command.getPoint()))).stream()
+                .anyMatch(given -> interlock.exempts(given.getRule())
+                        && given.getTuple().getFields(1).equals(command.getValue())
+                        && (!given.getIsHold()
+                                || context.state().device(device).holds().stream()
+                                        .anyMatch(hold -> hold.getOp()
+                                                .getEntry()
+                                                .getTuple()
+                                                .equals(given.getTuple()))));
+    }
+
+    private boolean isLost(PlayedOutput output) {
+        return lost.getOrDefault(output.device, Map.of()).containsKey(output.term.point());
+    }
+
+    /** For an output of the device that asks, whose pending parts may wait for this very answer. */
+    private boolean showsSafe(PlayedOutput output) {
+        Value seen = OutputOutlook.seen(context.state().device(output.device), output.term.point());
+        return seen == null || !output.term.condition().accepts(seen);
     }
 
     private boolean isSeenSafe(PlayedOutput output, Predicate<String> isFresh) {

@@ -332,7 +332,11 @@ final class Binder {
         // Only its gateway knows which slots of a BACnet controller are filled, and so whether the command outranks
         // them.
         boolean mayOutrank = device.hasBacnet() && state.condition() == Fitness.OVERRIDE;
-        if (state.unfit() && !mayOutrank) {
+        // Nor does the log say whether a fault is only a wait for an interlock, which must keep out no stop.
+        boolean mayOnlyWait = WiredSpecs.isWired(device)
+                && state.condition() == Fitness.FAULT
+                && context.plan().interlocks().names(device.getName());
+        if (state.unfit() && !mayOutrank && !mayOnlyWait) {
             return "the device is faulty or in manual override";
         }
         boolean blind = effect instanceof Effect.Absent

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
 import org.rouse.messages.proto.LeaseRequest;
+import org.rouse.messages.proto.LostCommand;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.ShardItem;
@@ -46,17 +47,23 @@ public final class Leases implements Cells.Listener {
     private final LeaderContext context;
     private final Cells cells;
     private final Cells.Listener next;
+    private final RewriteOrder rewrites;
 
     /** By device, the request that waits for other equipment, as {@link RewriteOrder} says. */
     private final Map<String, Request> withheld = new TreeMap<>();
 
     /** It was {@code askedUs} on the gateway's clock. */
-    private record Request(long askedUs, long cameUs, Set<String> readSince) {}
+    private record Request(long askedUs, long cameUs, List<LostCommand> lost, Set<String> readSince) {}
 
     public Leases(LeaderContext context, Cells cells, Cells.Listener next) {
         this.context = context;
         this.cells = cells;
         this.next = next;
+        rewrites = new RewriteOrder(context);
+    }
+
+    public RewriteOrder rewrites() {
+        return rewrites;
     }
 
     @Override
@@ -133,14 +140,23 @@ public final class Leases implements Cells.Listener {
             context.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
             context.trace().changed(device.getName());
         }
+        List<LostCommand> lost = request.getLostList().stream()
+                .limit(device.getPointsCount())
+                .map(command -> SampleFilter.fitsADevice(command.getValue())
+                        ? command
+                        : command.toBuilder().clearValue().build())
+                .toList();
+        rewrites.told(device.getName(), lost);
+        Request earlier = withheld.remove(device.getName());
         if (context.steadyUs() >= leased.getFromSteadyUs()) {
-            Request earlier = withheld.remove(device.getName());
-            Request asked = new Request(request.getAskedUs(), context.steadyUs(), new HashSet<>());
-            Set<String> awaited = new RewriteOrder(context).awaitedBy(device.getName(), any -> false);
-            answer(device, asked, awaited.isEmpty() ? LASTS_MS : 0);
+            Request asked = new Request(request.getAskedUs(), context.steadyUs(), lost, new HashSet<>());
+            Map<String, Set<String>> awaited = rewrites.awaitedBy(device.getName(), any -> false);
+            answer(device, asked, awaited.keySet());
             if (!awaited.isEmpty()) {
-                withheld.put(device.getName(), earlier == null || isStale(earlier) ? asked : earlier);
-                awaited.forEach(this::readAnew);
+                withheld.put(
+                        device.getName(),
+                        earlier == null || isStale(earlier) || !earlier.lost.equals(lost) ? asked : earlier);
+                awaited.values().stream().flatMap(Set::stream).distinct().forEach(this::readAnew);
             }
         }
     }
@@ -157,16 +173,19 @@ public final class Leases implements Cells.Listener {
     private void wasRead(DeviceSpec read) {
         new TreeMap<>(withheld).forEach((name, request) -> {
             DeviceSpec device = context.plan().devices().get(name);
-            request.readSince.add(read.getName());
             if (device == null
                     || isStale(request)
                     || !context.state().device(name).leased().getGateway().equals(device.getCell())) {
                 withheld.remove(name);
-            } else if (new RewriteOrder(context)
-                    .awaitedBy(name, request.readSince::contains)
-                    .isEmpty()) {
-                withheld.remove(name);
-                answer(device, request, LASTS_MS);
+            } else if (rewrites.awaitedBy(name, any -> false).values().stream()
+                    .anyMatch(others -> others.contains(read.getName()))) {
+                request.readSince.add(read.getName());
+                Set<String> points =
+                        rewrites.awaitedBy(name, request.readSince::contains).keySet();
+                answer(device, request, points);
+                if (points.isEmpty()) {
+                    withheld.remove(name);
+                }
             }
         });
     }
@@ -175,9 +194,11 @@ public final class Leases implements Cells.Listener {
         return context.steadyUs() - request.cameUs > (LASTS_MS - LAST_WRITE_MS) * 1_000L;
     }
 
-    /** A lease of no length tells the gateway that an interlock withholds it. */
-    private void answer(DeviceSpec device, Request request, int lastsMs) {
-        Lease.Builder lease = Lease.newBuilder().setAskedUs(request.askedUs).setLastsMs(lastsMs);
+    private void answer(DeviceSpec device, Request request, Set<String> withheldPoints) {
+        Lease.Builder lease = Lease.newBuilder()
+                .setAskedUs(request.askedUs)
+                .setLastsMs(LASTS_MS)
+                .addAllWithheld(withheldPoints);
         context.log()
                 .afterBarrier(() -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
     }

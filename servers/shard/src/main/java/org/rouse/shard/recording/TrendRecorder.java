@@ -133,6 +133,12 @@ final class TrendRecorder {
                     boolean wentOnObserving =
                             sample.getNumber() == 1 && !state.device(device).joinedBlind();
                     heardUs = wentOnObserving ? 0 : heardUs(state, device);
+                    if (clock.isOrdered()
+                            && sample.getFollowsGap()
+                            && heardUs > fact.getSampled().getTakenSteadyUs()) {
+                        // The sample is from a bridge's backlog, so the polls since the one before it saw nothing.
+                        heardUs = state.device(device).sampledUs();
+                    }
                     commandedTick = commandedTick(state, device);
                 }
             }

@@ -127,7 +127,7 @@ public final class AlarmsCommand implements Callable<Integer> {
                         .read(status).values().stream().filter(this::isRouted).toList(),
                 status);
         output.result(listing, listing::text);
-        return Exit.FINE;
+        return orders.isEmpty() ? StatusCommand.exitCode(status) : Exit.FINE;
     }
 
     /** All are read before any is sent, so that bad input changes nothing. */

@@ -48,6 +48,10 @@ public final class StatusCommand implements Callable<Integer> {
         }
         Status status = cluster.client().status();
         output.result(status, () -> text(status));
+        return exitCode(status);
+    }
+
+    static int exitCode(Status status) {
         return !knowsNothing(status) && status.buildings().stream().allMatch(building -> building.leader() != null)
                 ? Exit.FINE
                 : Exit.FAILED;

@@ -1,0 +1,81 @@
+package org.rouse.proxy;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Value;
+
+/**
+ * The reports of a device's sensors that have yet to become samples, oldest first, and when each was made.
+ *
+ * <p>A bridge's clock may be wrong, so a report counts as late only by what it took beyond the quickest report before or after it.
+ */
+public final class ReportQueue {
+    /** A flood that outruns the log starts afresh at this many, so that the present reading does not fall ever further behind. */
+    private static final int MOST_WAITING = 2_048;
+
+    /** A bridge's clock may lose one part in so many. */
+    private static final long DRIFT = 10_000;
+
+    /** A stamp may be in whole seconds, so a report that seems this late may be prompt. */
+    private static final long PROMPT_US = 2_000_000;
+
+    private final ArrayDeque<Report> waiting = new ArrayDeque<>();
+    private @Nullable Stamp quickest;
+    private @Nullable Stamp newest;
+    private boolean hasLostSome;
+
+    /** A report's time on the bridge's clock, its arrival on the loop's, and its age then if the bridge and the gateway agree on the time. */
+    public record Stamp(long saysUs, long cameUs, long ageUs) {
+        private long lagUs() {
+            return cameUs - saysUs;
+        }
+
+        private long lagUsAt(Stamp other) {
+            return lagUs() + Math.abs(other.saysUs - saysUs) / DRIFT;
+        }
+    }
+
+    /** If it {@code followsGap}, reports before it may have been lost. */
+    record Report(Map<Integer, Value> readings, @Nullable Stamp stamp, boolean followsGap) {}
+
+    /** @param stamp null if the report bears no time */
+    public void add(Map<Integer, Value> readings, @Nullable Stamp stamp) {
+        if (waiting.size() == MOST_WAITING) {
+            waiting.clear();
+            hasLostSome = true;
+        }
+        if (stamp != null && (quickest == null || stamp.lagUs() <= quickest.lagUsAt(stamp))) {
+            quickest = stamp;
+        }
+        newest = stamp;
+        if (hasLostSome || waiting.isEmpty() || !readings.isEmpty()) {
+            waiting.add(new Report(readings, stamp, hasLostSome));
+        }
+        hasLostSome = false;
+    }
+
+    /** Reports may be missing before the next. */
+    public void lose() {
+        hasLostSome = true;
+    }
+
+    @Nullable
+    Report oldest() {
+        return waiting.peek();
+    }
+
+    void removeOldest() {
+        waiting.remove();
+    }
+
+    /** No report is still to come, or to be taken, that is older than this. */
+    long knownUntilUs(long nowUs) {
+        Stamp stamp = waiting.isEmpty() ? newest : waiting.element().stamp;
+        if (stamp == null || quickest == null) {
+            return nowUs;
+        }
+        long lateUs = Math.min(stamp.ageUs, stamp.lagUs() - quickest.lagUsAt(stamp));
+        return stamp.cameUs - (lateUs > PROMPT_US ? lateUs : 0);
+    }
+}

@@ -1,0 +1,112 @@
+package org.rouse.proxy;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.rouse.device.Reading;
+import org.rouse.device.Uptime;
+import org.rouse.device.memory.Backlog;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.RamBudget;
+import org.rouse.device.sensing.Sampler;
+import org.rouse.platform.Loop;
+import org.rouse.tuples.Value;
+
+/**
+ * Gives the {@link Sampler} what the sensors show: first each waiting report, at its own time, and then the present readings.
+ *
+ * <p>Sample times never go back. So where reports bear times, no reading or heartbeat is dated after the last of them, and a backlog
+ * still fits in however late it comes.
+ */
+final class SensorFeed {
+    private final Equipment equipment;
+    private final Loop loop;
+    private final ReportQueue reports;
+    private final WiredBoard board;
+    private final Memory memory;
+    private final Sampler sampler;
+    private final ShardTalk talk;
+    private final Map<Integer, Value> sensed = new HashMap<>();
+
+    SensorFeed(
+            Equipment equipment,
+            Loop loop,
+            ReportQueue reports,
+            WiredBoard board,
+            Memory memory,
+            Sampler sampler,
+            ShardTalk talk) {
+        this.equipment = equipment;
+        this.loop = loop;
+        this.reports = reports;
+        this.board = board;
+        this.memory = memory;
+        this.sampler = sampler;
+        this.talk = talk;
+    }
+
+    void surveyed(Driver.Round round, boolean answers) {
+        // A gap ends with the first report after it, or else now.
+        board.earlierBy(isBehind() ? ageOfTheReportsUs() : 0, () -> talk.surveyed(round.endsBlindTime()));
+        if (answers) {
+            catchUp();
+        }
+        if (!isBehind()) {
+            asOfTheReports(() -> sense(round.readings()));
+            sampler.fitnessChanged();
+        }
+    }
+
+    /** In each turn while the equipment answers. */
+    void tick() {
+        catchUp();
+        asOfTheReports(sampler::tick);
+    }
+
+    /** Whether the bag lacks something that the sensors have reported. */
+    boolean isBehind() {
+        return reports.oldest() != null;
+    }
+
+    private void catchUp() {
+        while (true) {
+            ReportQueue.Report report = reports.oldest();
+            if (report == null || !hasRoomFor(report)) {
+                return;
+            }
+            asOfTheReports(() -> {
+                if (report.followsGap()) {
+                    talk.surveyed(true);
+                }
+                sense(report.readings());
+            });
+            reports.removeOldest();
+        }
+    }
+
+    /** A full backlog would merge the readings. A gap and a change of condition may go with them. */
+    private boolean hasRoomFor(ReportQueue.Report report) {
+        int usedBytes = memory.backlog().samples().stream()
+                .mapToInt(sample -> Backlog.bytesFor(sample.value()))
+                .sum();
+        int neededBytes =
+                report.readings().values().stream().mapToInt(Backlog::bytesFor).sum() + 3 * Backlog.bytesFor(null);
+        return usedBytes == 0 || usedBytes + neededBytes <= RamBudget.BACKLOG_BYTES;
+    }
+
+    private void sense(Map<Integer, Value> readings) {
+        readings.forEach((point, value) -> {
+            if (!equipment.point(point).isActuator() && !value.equals(sensed.put(point, value))) {
+                sampler.sampled(new Reading(point, value, 0));
+            }
+        });
+    }
+
+    private void asOfTheReports(Runnable work) {
+        board.earlierBy(ageOfTheReportsUs(), work);
+    }
+
+    private long ageOfTheReportsUs() {
+        long sinceLastSampleUs = Math.max(0, sampler.nowMs() - memory.clockMs()) * Uptime.MS;
+        return Math.min(loop.nowUs() - reports.knownUntilUs(loop.nowUs()), sinceLastSampleUs);
+    }
+}

@@ -1,0 +1,161 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.hardware.MemoryFlash;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.TrendQuery;
+import org.rouse.messages.proto.TrendRow;
+import org.rouse.mqttdevices.MqttAdapter;
+import org.rouse.proxy.EquipmentHost;
+import org.rouse.simulation.equipment.SimulatedBroker;
+import org.rouse.site.SiteFiles;
+
+/** A fridge's probe reports over MQTT through a bridge that queues while its line is down. Its limit alarm has a delay of 10 s. */
+class LateReportsTest {
+    private static final SiteFiles FILES = SiteFiles.of(Map.of(
+            "gateways.csv",
+            "gateway\nb1/gw\n",
+            "devices.csv",
+            "device,gateway,wake_period_s,on_demand,mqtt_state_topic,mqtt_stamp,mqtt_max_age_s\nb1/fridge,b1/gw,,,fridge,time,900\n",
+            "points.csv",
+            "device,point,role,type,mqtt_field\nb1/fridge,celsius,sensor,number,celsius\n",
+            "alarms.csv",
+            "alarm,for,point,above,delay,text\nwarm,b1/fridge,celsius,8,10s,vaccines are at risk\n"));
+
+    private final OperatedCampus site =
+            new OperatedCampus(FILES, Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
+    private final SimulatedBroker broker = new SimulatedBroker(site.clock);
+    private final List<String> queued = new ArrayList<>();
+    private int bridgeIsBehindS;
+
+    @BeforeEach
+    void start() {
+        FakeDrive disk = new FakeDrive();
+        site.campus.wire((gateway, loop) -> new EquipmentHost(
+                gateway,
+                loop,
+                new SplittableRandom(1),
+                List.of(new MqttAdapter(broker.join(gateway), loop)),
+                disk.diskAt(loop)));
+        site.campus.startCoordinators();
+        site.pass(3);
+        site.await(site.campus.apply(FILES));
+        site.campus.startGateways();
+        site.pass(5);
+    }
+
+    /** The longer outages outlast a heartbeat, and the probe's greatest age. */
+    @ParameterizedTest
+    @CsvSource({"0, 20, 0", "0, 6, 0", "700, 20, 0", "700, 6, 0", "1000, 20, 0", "0, 20, 60", "0, 6, 60"})
+    void anExcursionInABacklogCountsAsItHappened(int laterS, int lastsS, int behindS) {
+        bridgeIsBehindS = behindS;
+        standCold();
+        long beganUs = site.clock.wallUs();
+        report(12, lastsS / 2);
+        report(13, lastsS / 2);
+        report(5, laterS + 1);
+        report(5, 0);
+
+        deliver();
+
+        assertThat(alarms().contains("limit")).as("the limit alarm").isEqualTo(lastsS > 10);
+        assertThat(rowsSince(beganUs - 1_000_000).stream()
+                        .filter(TrendRow::hasValue)
+                        .limit(2)
+                        .map(row -> Math.round((row.getAtUs() - beganUs) / 1e6)))
+                .containsExactly(0L, lastsS / 2L);
+    }
+
+    @Test
+    void aBridgeWhoseClockIsBehindShortensNoDelay() {
+        bridgeIsBehindS = 60;
+        standCold();
+
+        report(12, 0);
+        deliver();
+        assertThat(alarms()).doesNotContain("limit");
+
+        site.pass(8);
+        assertThat(alarms()).contains("limit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_500})
+    void theTrendHasAllOfALongBacklogOrShowsAGap(int reports) {
+        standCold();
+        long beganUs = site.clock.wallUs();
+        for (int count = 0; count < reports; count++) {
+            report(count % 2, 0);
+            site.clock.advance(200_000);
+        }
+        site.pass(5);
+
+        deliver();
+        site.pass(15);
+
+        List<TrendRow> rows = rowsSince(beganUs - 6_000_000);
+        if (reports <= 1_000) {
+            assertThat(rows)
+                    .filteredOn(row -> row.getAtUs() > beganUs - 1_000_000)
+                    .hasSize(reports)
+                    .allMatch(TrendRow::hasValue);
+        } else {
+            assertThat(rows.stream().filter(row -> !row.hasValue()).map(TrendRow::getAtUs))
+                    .as("gaps")
+                    .anyMatch(atUs -> atUs <= beganUs);
+        }
+    }
+
+    private void standCold() {
+        for (int count = 0; count < 3; count++) {
+            report(2 + count, 0);
+            deliver();
+        }
+    }
+
+    private void report(int celsius, int thenPassS) {
+        queued.add("{\"celsius\":" + celsius + ",\"time\":" + (site.clock.wallUs() / 1_000 - bridgeIsBehindS * 1_000L)
+                + "}");
+        site.pass(thenPassS);
+    }
+
+    private void deliver() {
+        queued.forEach(message -> broker.publish("fridge", message, false));
+        queued.clear();
+        site.pass(5);
+    }
+
+    private List<TrendRow> rowsSince(long sinceUs) {
+        return site
+                .ask(
+                        "b1",
+                        ShardRequest.newBuilder()
+                                .setTrend(TrendQuery.newBuilder()
+                                        .setName("b1/fridge.celsius")
+                                        .setSinceUs(sinceUs)))
+                .getTrend()
+                .getSeries(0)
+                .getRowsList()
+                .stream()
+                .filter(row -> !row.getCarried())
+                .toList();
+    }
+
+    private List<String> alarms() {
+        return site.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
+                .map(Alarm::getKind)
+                .toList();
+    }
+}
