@@ -191,7 +191,7 @@ final class DeviceReports {
     }
 
     private void endWhatIsContradicted(@Nullable ReportStamp stamp, Map<Integer, Value> values) {
-        boolean mayBeNewer = stamp == null || newest == null
+        boolean mayBeNewer = (stamp == null || newest == null)
                 ? spec.getStamp().isEmpty()
                 : stamp.isTime() ? stamp.number() > newest.number() : !stamp.equals(newest);
         if (mayBeNewer) {
