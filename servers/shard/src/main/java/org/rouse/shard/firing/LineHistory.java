@@ -55,6 +55,11 @@ final class LineHistory {
     private long allGaps = -1;
     private int gaps;
     private int blindGaps;
+
+    /** The last blind time that this leader has seen. Its step may be forgotten before the next reading comes. */
+    private long blindFromUs = Long.MAX_VALUE;
+
+    private long blindUntilUs = EVER_US;
     private @Nullable SkippedReadings lastSkipped;
 
     /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
@@ -322,8 +327,22 @@ final class LineHistory {
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
+        if (isBlind) {
+            blindFromUs = fromUs < blindUntilUs + MatchTimeline.BLUR_US ? Math.min(blindFromUs, fromUs) : fromUs;
+            blindUntilUs = untilUs;
+        }
         unrenewed = isBlind && mayHold(last()) ? readings() : null;
         return true;
+    }
+
+    /**
+     * If the step at this time is among the first readings after a blind time, the room may have been so since that began. Otherwise
+     * this gives {@link Long#MAX_VALUE}.
+     */
+    long blindSinceUs(long stepUs) {
+        return stepsAt(stepUs) && stepUs >= blindUntilUs && stepUs < blindUntilUs + MatchTimeline.BLUR_US
+                ? blindFromUs
+                : Long.MAX_VALUE;
     }
 
     /** Asked as its device joins, which is logged before the first reading. Of another building's device only the bag is known. */

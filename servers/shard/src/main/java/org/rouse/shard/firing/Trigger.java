@@ -299,14 +299,24 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         return held.wasHeld();
     }
 
-    /** When the change that is being followed happened in the room. */
+    /** When the change that is being followed may have happened in the room. */
     final long changeUs() {
-        return changedUs != null ? changedUs : context.steadyUs();
+        long atUs = changedUs != null ? changedUs : context.steadyUs();
+        for (LineHistory track : matches == null ? List.<LineHistory>of() : matches.timeline.tracks) {
+            atUs = track.bag().equals(changed)
+                    ? Math.min(atUs, track.blindSinceUs(track.last().atUs()))
+                    : atUs;
+        }
+        return atUs;
     }
 
-    /** When a match that has just been found began in the room. A timeline without steps dates it by its arrival. */
+    /** When a match that has just been found may have begun in the room. A timeline without steps dates it by its arrival. */
     final long beginningUs(DerivedMatches derived, Match match) {
-        return derived.timeline.tracks.isEmpty() ? changeUs() : derived.timeline.beganUs(match);
+        long beganUs = derived.timeline.tracks.isEmpty() ? changeUs() : derived.timeline.beganUs(match);
+        for (LineHistory track : match.events().isEmpty() ? derived.timeline.tracks : List.<LineHistory>of()) {
+            beganUs = Math.min(beganUs, track.blindSinceUs(match.beginUs()));
+        }
+        return beganUs;
     }
 
     @Override

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 /** Work that would open the gas begins before 20 s, when a safety put shuts that. No hold is in its way. */
 class OlderThanSafetyTest {
@@ -212,14 +211,13 @@ class OlderThanSafetyTest {
     }
 
     @Test
-    @KnownBug(name = "wiped-sensor-renews-a-match", failsWith = "the moves of the gas")
     void aReadingThatAWipedSensorGivesAgainMakesNoNewerMatch() {
         Played played = kitchen("a/gas")
                 .rules(lines("rule cook; when; rd a/hob ('v', 1); do; put a/gas ('v', 1); end"))
                 .fault("at: 3s, do: jam, target: device a/hob, for: 27s")
                 .sample(5_000, "a/hob", 1, "")
                 .fault("at: 10s, do: wipe, target: device a/hob, for: 1s")
-                .playUnjudged(120);
+                .play(120);
 
         assertThat(played.moves("a/gas")).as("the moves of the gas").containsOnly(0L);
     }
