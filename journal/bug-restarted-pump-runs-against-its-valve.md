@@ -16,6 +16,7 @@ of their interlock is seen to be safe. Wired equipment counts only once it has a
 A command that an exempt rule gave is not withheld.
 
 A withheld output leaves the line of writes, so other commands pass it, and its own part stays pending. A new command to it is judged in the same way: a stop is written, and a lower speed waits.
+So does the value under a lost hold that runs out. A pending part that a stop has replaced is acknowledged with that stop, and is not written.
 After 5 s the equipment shows `fault`, so that no loop or trend takes it to be at its command, and `waiting` names the device to mend.
 
 Leaving such equipment in override was passed over, since a person would have to restart every pump after every power cut.

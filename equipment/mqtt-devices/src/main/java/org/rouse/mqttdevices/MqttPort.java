@@ -47,6 +47,7 @@ final class MqttPort implements Port {
     private final Map<Integer, Value> queued = new HashMap<>();
 
     private IntConsumer listener = point -> {};
+    private long heardOnConnection = -1;
     private long requests;
     private long answered;
     private boolean closed;
@@ -191,9 +192,11 @@ final class MqttPort implements Port {
     }
 
     private void take(TopicInbox.Message message, long atUs) {
-        if (message.followsGap() && reports.count() > 0) {
+        // A break of the connection has made its gap already, as a silence.
+        if (message.followsGap() && link.connection() == heardOnConnection) {
             queue.lose();
         }
+        heardOnConnection = link.connection();
         try {
             switch (reports.take(message, atUs, loop.nowUs(), loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
                 case REPORT -> passOn();

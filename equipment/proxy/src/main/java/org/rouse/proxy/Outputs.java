@@ -270,8 +270,14 @@ final class Outputs {
         change(point, output -> Objects.equals(output.wanted(), command) ? output : output.want(command));
     }
 
-    /** A timed hold has run out. */
-    void uncover(int point, @Nullable Command command) {
+    /** A timed hold has run out. If the output had lost it, there is nothing to end, and the command under it is a lost one too. */
+    void uncover(int point, @Nullable Command under) {
+        Actuator.Stood stood = at(point).stood();
+        boolean isUnwritten = at(point).inDoubt().isEmpty()
+                && (stood == null || stood.command().tuple() == 0);
+        Command command = (under != null && lost.points().contains(point) && (isUnwritten || lost.isWithheld(point)))
+                ? new Command(under.tuple(), under.value(), false)
+                : under;
         wantAtOnce(point, command);
         if (command != null && !command.endsHold()) {
             lines.addIfAbsent(point);

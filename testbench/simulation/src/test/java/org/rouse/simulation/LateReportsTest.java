@@ -91,6 +91,23 @@ class LateReportsTest {
         assertThat(alarms()).contains("limit");
     }
 
+    @Test
+    void aBreakOfTheGatewaysOwnConnectionMakesNoSecondGapAtTheNextReport() {
+        standCold();
+        report(12, 0);
+        deliver();
+        broker.stop(true);
+        site.pass(3);
+        broker.stop(false);
+        site.pass(60);
+        long sinceUs = site.clock.wallUs() - 30_000_000;
+
+        report(13, 0);
+        deliver();
+
+        assertThat(rowsSince(sinceUs)).isNotEmpty().allMatch(TrendRow::hasValue);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1_000, 1_500})
     void theTrendHasAllOfALongBacklogOrShowsAGap(int reports) {

@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,8 @@ class LostCommandsTest {
         EXEMPTION,
         WRITE_ONLY,
         PENDING,
+        HOLD_RUNS_OUT,
+        FAILOVER,
         GATEWAY_RESTART
     }
 
@@ -139,6 +142,9 @@ class LostCommandsTest {
             pump.afterWrite = () -> pump.answers = false;
         }
         commit(site, "start", Urgency.NORMAL, "put b1/pump (\"percent\", 80)");
+        if (twist == Twist.HOLD_RUNS_OUT) {
+            commit(site, "boost", Urgency.MANUAL, "hold b1/pump (\"percent\", 90) for 10s");
+        }
 
         pump.afterWrite = () -> {};
         pump.writes.clear();
@@ -151,6 +157,12 @@ class LostCommandsTest {
             site.campus.fault(Target.GATEWAY, "b1/east", Action.KILL, true);
             site.pass(1);
             site.campus.fault(Target.GATEWAY, "b1/east", Action.KILL, false);
+        }
+        for (String node : twist == Twist.FAILOVER ? Workshop.COORDINATORS : List.<String>of()) {
+            site.campus.fault(Target.COORDINATOR, node, Action.KILL, true);
+            site.pass(5);
+            site.campus.fault(Target.COORDINATOR, node, Action.KILL, false);
+            site.pass(5);
         }
         site.pass(seconds);
         return site;

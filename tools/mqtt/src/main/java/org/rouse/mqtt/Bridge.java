@@ -103,11 +103,13 @@ public final class Bridge implements RouseClient.Watcher {
             } catch (IOException failure) {
                 announce("offline", String.valueOf(failure.getMessage()));
             } catch (NoAnswerException silence) {
+                readings.values().forEach(Readings::lostTheCluster);
                 announce("stale", String.valueOf(silence.getMessage()));
             } catch (RejectedException rejected) {
                 if (rejected.status() == 401) {
                     throw rejected;
                 }
+                readings.values().forEach(Readings::cannotLook);
                 announce("stale", String.valueOf(rejected.getMessage()));
             }
         }

@@ -88,6 +88,12 @@ final class Readings {
         }
     }
 
+    /** The cluster has not answered, though it has been asked for longer than a failover takes. */
+    void lostTheCluster() {
+        blindLooks = MOST_BLIND_LOOKS;
+        cannotLook();
+    }
+
     boolean has(String device) {
         return published.containsKey(device);
     }
