@@ -8,6 +8,7 @@
 
 **Fix.** `FormerNames` walks back through the versions of the site, and the replay asks for each stretch under its name. If a version is no longer kept, the answer says that it is incomplete.
 Commits older than the history were listed with this bug, wrongly: such a search reports them as missed, which the replay passes on.
+That does not hold [after a restore into a new cluster](bug-replay-is-refused-after-a-restore.md).
 
 **Cost.** A replay loads each version that was in force during its time, and compiles those whose devices differ.
 

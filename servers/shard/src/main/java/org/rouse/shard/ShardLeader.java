@@ -201,7 +201,10 @@ final class ShardLeader {
 
     /** Whether a device knows more than the log, or none has had the chance to say so since all members were down. */
     boolean mayHaveAnOldLog() {
-        return cells.anyIsAhead() || (followsAnOutage && !context.isPaused() && cells.areAllUnheard());
+        boolean isQuietSinceAnOutage = followsAnOutage
+                || context.plan().devices().keySet().stream()
+                        .allMatch(device -> context.state().device(device).isSampledBeforeAnOutage());
+        return cells.anyIsAhead() || (isQuietSinceAnOutage && !context.isPaused() && cells.areAllUnheard());
     }
 
     void dateInherited(long fromUs) {

@@ -185,6 +185,86 @@ class AlarmCauseTest {
         assertThat(shown()).containsExactly("2 code " + shown);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"if ?code != 0", "if ?code = 10 or ?code = 25", "if not ?code = 0"})
+    void aCodeThatAnIfTestsIsAName(String test) {
+        install("rule hot; when; rd a/store (1); rd a/co2 (\"v\", ?code); " + test
+                + "; do; alarm \"code\", ?code; end");
+        sample(10);
+        submit("put a/store (1)");
+        acknowledge(1);
+
+        sample(25);
+
+        assertThat(shown()).containsExactly("2 code 25");
+    }
+
+    @Test
+    void aWardsNumberDoesNotPassForABeds() {
+        install("rule hot; when; rd a/store (?ward, ?bed, ?t > 8); do;"
+                + " alarm \"ward\", ?ward, \"bed\", ?bed, \"at\", ?t; end");
+        submit("put a/store (1, 2, 9)");
+        acknowledge(1);
+
+        submit("put a/store (1, 1, 10); get a/store (1, 2, 9)");
+
+        assertThat(shown()).containsExactly("2 ward 1 bed 1 at 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?room, ?t", "?t, ?room"})
+    void anEditThatAddsAReadingToTheWordsEndsNoOtherRoomsAlarm(String fields) {
+        String rule = "rule hot; when; rd a/store (?room, ?t > 30); do; alarm \"hot:\", %s; end";
+        install(rule.formatted("?room"));
+        submit("put a/store (\"room 1\", 35); put a/store (\"room 2\", 35)");
+        submit("set a/store (\"room 1\", 36)");
+
+        install(rule.formatted(fields));
+        campus.pass(3_000);
+
+        assertThat(shown()).contains("1 hot: room 1");
+    }
+
+    @Test
+    void aBedBetweenTwoOtherNumbersCallsPeopleWhenItReturns() {
+        install("rule hot; when; rd a/store (?ward, ?bed, ?t > 8); do; alarm ?ward, ?bed, ?t; end");
+        submit("put a/store (1, 2, 9)");
+        acknowledge(1);
+        submit("put a/store (1, 1, 9); get a/store (1, 2, 9)");
+
+        submit("put a/store (1, 2, 9); get a/store (1, 1, 9)");
+
+        assertThat(shown()).anyMatch(alarm -> alarm.endsWith(" 1 2 9"));
+    }
+
+    @Test
+    void aReadingDoesNotPassForALevel() {
+        install("rule hot; when; rd a/co2 (\"v\", ?t in 2..9); do; alarm if ?t > 5 then 2 else 1, \"at\", ?t; end");
+        sample(2);
+        acknowledge(1);
+
+        sample(7);
+
+        assertThat(shown()).containsExactly("2 2 at 7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"alarm ?bed + 100, ?t", "rd a/store (\"room\", ?bed, ?room); alarm ?room, ?t"})
+    void aNameThatTheActionsFindCallsPeopleWhenItReturnsButNotAtEachReading(String lines) {
+        install("rule hot; when; rd a/store (?bed, ?t > 8); do; " + lines + "; end");
+        submit("put a/store (\"room\", 1, 101); put a/store (\"room\", 2, 102); put a/store (1, 9)");
+        acknowledge(1);
+        submit("put a/store (2, 9); get a/store (1, 9)");
+        acknowledge(2);
+
+        submit("put a/store (1, 9); get a/store (2, 9)");
+        assertThat(shown()).contains("1 101 9");
+
+        acknowledge(1);
+        submit("set a/store (1, 10)");
+        assertThat(shown()).contains("1 101 9, now 101 10, acknowledged");
+    }
+
     @Test
     void aShelvedAlarmStaysShelvedWhenItReturnsWithAnotherReading() {
         install("rule hot; when; rd a/co2 (\"v\", ?t > 8); do; alarm \"at\", ?t; end");

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.cli.asking.ParallelRequests;
@@ -56,7 +57,7 @@ final class RecordedPast {
         this.site = site;
         this.since = since;
         this.until = until;
-        names = new FormerNames(client, site, since);
+        names = new FormerNames(client.versions(), client::source, site, since);
         incomplete = !names.areAllKnown();
         buildings = client.status().buildingsWithHistory();
         settings = site.bags().stream()
@@ -90,7 +91,8 @@ final class RecordedPast {
         int known = commands.size();
         for (StoreBag bag : site.bags()) {
             if (bag.derivation() == null && bags.contains(bag.name()) && recalled.add(bag.name())) {
-                ParallelRequests.map(buildings, building -> commits(building, bag.name())).stream()
+                names.of(bag.name(), since, until).stream()
+                        .flatMap(span -> ParallelRequests.map(buildings, building -> commits(building, span)).stream())
                         .flatMap(List::stream)
                         .forEach(commit -> add(commit, requireNonNull(commit.decided()), Priority.NORMAL));
             }
@@ -99,11 +101,11 @@ final class RecordedPast {
     }
 
     /** Those of clients, oldest first. */
-    private List<Answer> commits(String building, String bag) {
+    private List<Answer> commits(String building, FormerNames.Span span) {
         List<Answer> commits = new ArrayList<>();
         long before = 0;
         do {
-            Page page = client.history(building, bag, since, until, HISTORY_PAGE, before);
+            Page page = client.history(building, span.name(), span.since(), span.until(), HISTORY_PAGE, before);
             page.decisions().stream()
                     .filter(decision -> decision.committed() && decision.key() != null)
                     .forEach(commits::add);
@@ -173,8 +175,12 @@ final class RecordedPast {
 
     /** Settings are played as they stand now, and a follow-up's lines are in the commit that it follows. */
     private void add(Answer decision, String at, Priority priority) {
+        UnaryOperator<String> today = bag -> names.today(bag, Instant.parse(at));
         List<Line> lines = decision.committed() && decision.follows() == null
-                ? RecordedLines.of(decision.ops(), bag -> !Names.isBuiltIn(bag) && !settings.contains(bag))
+                ? RecordedLines.of(decision.ops(), bag -> !Names.isBuiltIn(bag) && !settings.contains(today.apply(bag)))
+                        .stream()
+                        .map(line -> line.bag() == null ? line : line.on(today.apply(line.bag())))
+                        .toList()
                 : List.of();
         if (!lines.isEmpty()) {
             commands.putIfAbsent(

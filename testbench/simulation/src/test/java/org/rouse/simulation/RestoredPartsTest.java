@@ -157,6 +157,28 @@ class RestoredPartsTest {
         assertThat(shop.moves()).containsOnlyOnce("b1/door 1");
     }
 
+    @Test
+    void aChangeOfLeaderBetweenOldDisksAndThePauseRepeatsNoMomentaryCommand() {
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80); then; put b1/door (\"release\", 1)");
+        shop.campus.copyDisks();
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, false);
+        shop.pass(60);
+
+        shop.withoutGateways(() -> {
+            for (boolean begins : List.of(true, false)) {
+                Workshop.COORDINATORS.forEach(
+                        name -> shop.campus.fault(Target.COORDINATOR, name, Action.ROLLBACK, begins));
+                shop.pass(10);
+            }
+            shop.restartLeaderOf("b1");
+            shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "old disks"));
+        });
+        shop.resume();
+        shop.pass(60);
+
+        assertThat(shop.moves()).containsOnlyOnce("b1/door 1");
+    }
+
     /** The device fails between its vote and the decision, which waits for the lamp. */
     private void commitAsPowerFails(String device, String lines) {
         shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, true);

@@ -2,6 +2,7 @@ package org.rouse.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Submit;
+import org.rouse.scenario.Fault.Action;
 import org.rouse.tuples.Value;
 
 /** What rules, orders and outputs become in edits that rename or move them. */
@@ -134,6 +137,71 @@ class SuccessionTest {
         assertThat(Stream.of("token", "most", "open").map(bag -> site.tuples("b1/b/" + bag)))
                 .isEqualTo(before);
         assertThat(site.alarms("b1", "kept")).isEmpty();
+    }
+
+    @Test
+    void alarmsThatNameARenamedRoomLastAndStayShelvedInTheirNewWords() {
+        String rules = "rule air for z in b1/*; when; rd {z}/co2 (\"ppm\", ?p > 1000); do;"
+                + " alarm \"{z} reads\", ?p; alarm \"call the engineer\"; end";
+        EditedCampus site = new EditedCampus(LAB, rules);
+        site.sample("b1/a/co2", "ppm", Value.of(1500));
+        site.pass(10);
+        Shelve.Builder shelve = Shelve.newBuilder().setForMs(3_600_000);
+        shelve.getAlarmBuilder()
+                .setAlarm(site.alarms("b1", "raised").get(0).getId())
+                .setWhy("works");
+        site.ask("b1", ShardRequest.newBuilder().setShelve(shelve));
+
+        site.apply(LAB.replace("b1/a", "b1/b"), rules, A_TO_B);
+        site.pass(30);
+
+        assertThat(site.alarms("b1", "raised"))
+                .extracting(Alarm::getText, Alarm::getCauseEnded, Alarm::hasShelved)
+                .containsExactly(tuple("b1/b reads 1500", false, true), tuple("call the engineer", false, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/a/fan", "b2/fan"})
+    void aPutThatWaitsAfterThenFollowsItsBagToTheRoomsNewName(String fan) {
+        String points = LAB + "b1/lamp,on,actuator,number,,0,\nb2/fan,speed,actuator,number,,0,\n";
+        String rules = "bag b1/a/token";
+        EditedCampus site = new EditedCampus(points, rules);
+        String lines = "put b1/lamp (\"on\", 1); put " + fan + " (\"speed\", 5); then; put b1/a/token (1)";
+        site.commitBehindTheBackOf(fan, Action.JAM, "b1/lamp", "k", lines);
+
+        site.apply(points.replace("b1/a", "b1/b"), rules.replace("b1/a", "b1/b"), A_TO_B);
+        assertThat(site.tuples("b1/b/token")).isEmpty();
+        site.device(fan, Action.JAM, false);
+        site.pass(60);
+
+        assertThat(site.tuples("b1/b/token")).containsExactly("(1)");
+        assertThat(site.parts("k")).contains("b1/a/token APPLIED");
+    }
+
+    @Test
+    void anOrderThatIsNewerThanASafetyPutIsStillServedAfterItsRoomIsRenamed() {
+        String rules = """
+                bag b1/a/orders
+                rule serve; when; get b1/a/orders (?speed); do; rd b1/notes (1); put b1/a/fan ("speed", ?speed); end
+                rule stop; priority safety; when; rd b1/notes (2); do; put b1/a/fan ("speed", 0); end
+                """;
+        EditedCampus site = new EditedCampus(LAB, rules);
+        for (String lines : List.of(
+                "put b1/a/orders (30)",
+                "put b1/notes (2)",
+                "put b1/notes (1)",
+                "get b1/notes (1)",
+                "put b1/a/orders (70)")) {
+            site.commit(lines);
+            site.pass(10);
+        }
+
+        site.apply(LAB.replace("b1/a", "b1/b"), rules.replace("b1/a", "b1/b"), A_TO_B);
+        site.commit("put b1/notes (1)");
+        site.pass(30);
+
+        assertThat(site.tuples("b1/b/orders")).containsExactly("(30)");
+        assertThat(site.tuples("b1/b/fan")).containsExactly("(\"speed\", 70)");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.rouse.rules;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -7,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -51,35 +53,76 @@ public final class AlarmText {
         return mayBeCut(text) || (" " + text + " ").contains(" " + of(Tuple.of(value)) + " ");
     }
 
-    /** Whether the line can have given the text with this value in one of its fields. Fixed words on a side of that field tell its place. */
+    /** Whether the line can have given the text with this value in one of its fields. Only fixed words tell its place: an edit may have added other fields. */
     public static boolean mayStandAt(List<Expression> fields, int place, Value value, String text) {
-        if (mayBeCut(text)) {
-            return true;
-        }
-        String word = " " + of(Tuple.of(value)) + " ";
+        List<Expression> filled = new ArrayList<>(fields);
+        filled.set(place, new Expression.Literal(value));
+        List<String> runs = fixedRuns(filled);
+        int own = fixedRuns(filled.subList(0, place)).size() - 1;
+        String run = runs.get(own);
         String whole = " " + text + " ";
-        List<Expression> before = fields.subList(0, place);
-        List<Expression> after = fields.subList(place + 1, fields.size());
-        return whole.contains(word)
-                && (!areFixed(before) || whole.startsWith(word, width(before)))
-                && (!areFixed(after) || whole.startsWith(word, whole.length() - width(after) - word.length()));
+        return mayBeCut(text)
+                || (whole.contains(run)
+                        && (own > 0 || whole.startsWith(run))
+                        && (own < runs.size() - 1 || whole.endsWith(run))
+                        && (runs.size() > 1 || whole.equals(run)));
     }
 
-    private static boolean areFixed(List<Expression> fields) {
-        return fields.stream().allMatch(Expression.Literal.class::isInstance);
+    /** A text or wording of one line, in the fixed words of another that differs only in those. Null if it is not that line's. */
+    public static @Nullable String reworded(String text, List<Expression> from, List<Expression> to) {
+        List<String> gaps = gaps(fixedRuns(from), text);
+        List<String> runs = fixedRuns(to);
+        if (gaps == null || gaps.size() != runs.size() - 1) {
+            return null;
+        }
+        StringBuilder whole = new StringBuilder(runs.get(0));
+        for (int index = 0; index < gaps.size(); index++) {
+            whole.append(gaps.get(index)).append(runs.get(index + 1));
+        }
+        return whole.substring(1, whole.length() - 1);
     }
 
-    private static int width(List<Expression> fixed) {
-        return fixed.stream()
-                .mapToInt(field -> of(Tuple.of(field.evaluate(Map.of()))).length() + 1)
-                .sum();
+    /** The fixed words before, between and after the other fields, with a space on each side of every field. */
+    private static List<String> fixedRuns(List<Expression> fields) {
+        List<String> runs = new ArrayList<>(List.of(" "));
+        for (Expression field : fields) {
+            runs.add(
+                    field instanceof Expression.Literal literal
+                            ? runs.remove(runs.size() - 1) + of(Tuple.of(literal.value())) + " "
+                            : " ");
+        }
+        return runs;
     }
 
-    /** The words that a field can work out, and that the text lacks or has only within a longer one of them. */
-    public static List<Value> wordsNotTold(Expression field, String text) {
+    /** What the text has between those runs, or null if it does not have them in their order. */
+    private static @Nullable List<String> gaps(List<String> runs, String text) {
+        String whole = " " + text + " ";
+        List<String> gaps = new ArrayList<>();
+        int end = runs.get(0).length();
+        for (int index = 1; index < runs.size(); index++) {
+            String run = runs.get(index);
+            int start = index == runs.size() - 1 ? whole.lastIndexOf(run) : whole.indexOf(run, end);
+            if (start < end) {
+                return null;
+            }
+            gaps.add(whole.substring(end, start));
+            end = start + run.length();
+        }
+        return whole.startsWith(runs.get(0)) && end == whole.length() ? gaps : null;
+    }
+
+    /** Whether the field chooses among fixed words. */
+    public static boolean isALevel(Expression field) {
+        return words(field).findAny().isPresent();
+    }
+
+    /** The words that one of the fields can work out, and that the text lacks in its place or has only within a longer one of them. */
+    public static List<Value> wordsNotTold(List<Expression> fields, Expression field, String text) {
         List<Value> words = words(field).distinct().toList();
         return words.stream()
-                .filter(word -> !mayBeCut(text) && !mayTellOf(word, withoutLonger(word, words, text)))
+                .filter(word -> !mayBeCut(text)
+                        && !(mayStandAt(fields, fields.indexOf(field), word, text)
+                                && mayTellOf(word, withoutLonger(word, words, text))))
                 .toList();
     }
 

@@ -137,7 +137,7 @@ final class AlarmCauses {
                 .forEach(line -> matched.addAll(line.variables()));
         return alarmLine.expressions().stream()
                 .filter(field -> field instanceof Expression.Operation && matched.containsAll(field.variables()))
-                .<Line>flatMap(field -> AlarmText.wordsNotTold(field, alarm.getText()).stream()
+                .<Line>flatMap(field -> AlarmText.wordsNotTold(alarmLine.expressions(), field, alarm.getText()).stream()
                         .map(word -> new Line.If(field, Relation.NOT_EQUAL, new Expression.Literal(word))))
                 .toList();
     }

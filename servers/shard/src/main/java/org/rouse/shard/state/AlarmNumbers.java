@@ -23,15 +23,17 @@ import org.rouse.tuples.Value;
 public final class AlarmNumbers {
     private final Rule rule;
     private final Set<String> measured = new HashSet<>();
+    private final Set<String> equated = new HashSet<>();
 
     public AlarmNumbers(Rule rule, Plan plan) {
         this.rule = rule;
         Set<String> keys = new HashSet<>();
+        Set<String> readings = new HashSet<>();
         for (Line line : rule.lines()) {
-            if (line instanceof Line.If test && test.relation().orders()) {
-                measured.addAll(test.variables());
+            if (line instanceof Line.If test) {
+                (test.relation().orders() ? measured : equated).addAll(test.variables());
             }
-            line.expressions().forEach(this::noteOrdered);
+            line.expressions().forEach(this::noteCompared);
             for (int index = 0;
                     line instanceof Line.Seek seek && index < seek.fields().size();
                     index++) {
@@ -41,12 +43,15 @@ public final class AlarmNumbers {
                 }
                 if (index == 0 && !isWorkedOut(seek.bag(), plan)) {
                     keys.add(field.variable());
-                } else if (orders(field.condition())
-                        || (field.condition().equals(Condition.ANY) && isAReading(seek, plan))) {
+                } else if (orders(field.condition())) {
                     measured.add(field.variable());
+                } else if (field.condition().equals(Condition.ANY) && isAReading(seek, plan)) {
+                    (isWorkedOut(seek.bag(), plan) ? measured : readings).add(field.variable());
                 }
             }
         }
+        readings.removeAll(equated);
+        measured.addAll(readings);
         measured.removeAll(keys);
     }
 
@@ -62,14 +67,36 @@ public final class AlarmNumbers {
 
     /** The {@link AlarmText#wording wording} of values that one of the rule's {@code alarm} lines gave. */
     String wording(Tuple values) {
-        List<List<Expression>> authors = rule.lines().stream()
+        List<List<Expression>> authors = authorsOf(values);
+        return AlarmText.wording(
+                values,
+                place -> !authors.isEmpty() && authors.stream().allMatch(fields -> measures(fields.get(place))));
+    }
+
+    /** Whether a name among them was looked up or calculated, or stands between two other values. Its alarm may then outlast its cause. */
+    boolean haveAnUnwatchedName(Tuple values) {
+        return authorsOf(values).stream().anyMatch(fields -> IntStream.range(0, fields.size())
+                .anyMatch(place -> !measures(fields.get(place)) && isUnwatched(fields, place)));
+    }
+
+    private boolean isUnwatched(List<Expression> fields, int place) {
+        Expression field = fields.get(place);
+        Set<String> watched = new HashSet<>();
+        rule.when().forEach(line -> watched.addAll(line.variables()));
+        return !watched.containsAll(field.variables())
+                || (field instanceof Expression.Operation && !AlarmText.isALevel(field))
+                || (place > 0
+                        && place < fields.size() - 1
+                        && fields.subList(place - 1, place + 2).stream()
+                                .noneMatch(Expression.Literal.class::isInstance));
+    }
+
+    private List<List<Expression>> authorsOf(Tuple values) {
+        return rule.lines().stream()
                 .filter(line -> Names.ALARMS.equals(line.bag()))
                 .map(Line::expressions)
                 .filter(fields -> mayGive(fields, values))
                 .toList();
-        return AlarmText.wording(
-                values,
-                place -> !authors.isEmpty() && authors.stream().allMatch(fields -> measures(fields.get(place))));
     }
 
     private static boolean mayGive(List<Expression> fields, Tuple values) {
@@ -79,13 +106,13 @@ public final class AlarmNumbers {
                                 || literal.value().equals(values.get(place)));
     }
 
-    private void noteOrdered(Expression expression) {
+    private void noteCompared(Expression expression) {
         if (expression instanceof Expression.Operation operation) {
             Relation relation = operation.operator().relation();
-            if (relation != null && relation.orders()) {
-                measured.addAll(operation.variables());
+            if (relation != null) {
+                (relation.orders() ? measured : equated).addAll(operation.variables());
             }
-            operation.operands().forEach(this::noteOrdered);
+            operation.operands().forEach(this::noteCompared);
         }
     }
 

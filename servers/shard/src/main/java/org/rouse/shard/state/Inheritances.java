@@ -16,7 +16,6 @@ import org.rouse.messages.proto.RuleProgress;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
 import org.rouse.tuples.Entry;
-import org.rouse.tuples.Tuple;
 
 /** Moves what a shard knows of the rules and derived bags that a new plan calls by other names. The catalog has said which they are. */
 public final class Inheritances {
@@ -68,15 +67,18 @@ public final class Inheritances {
     }
 
     /** The tuples that each heir among the bags is to start with. Call it while the bags are still those of the old plan. */
-    static Map<String, List<Tuple>> tuples(ShardState state, Inheritance inheritance) {
-        Map<String, List<Tuple>> tuples = new HashMap<>();
-        inheritance
-                .getBagsList()
-                .forEach(bag -> tuples.put(
-                        bag.getTo(),
-                        state.shardBags.entries(bag.getFrom()).stream()
-                                .map(Entry::tuple)
-                                .toList()));
+    static Map<String, List<Entry>> tuples(ShardState state, Inheritance inheritance, Plan next) {
+        Map<String, List<Entry>> tuples = new HashMap<>();
+        for (Inheritance.OfBag bag : inheritance.getBagsList()) {
+            List<Entry> entries = List.copyOf(state.shardBags.entries(bag.getFrom()));
+            // A queue's ids tell which of its tuples are older than a safety command.
+            tuples.put(
+                    bag.getTo(),
+                    state.plan.derivations().containsKey(bag.getFrom())
+                            ? Installation.firstEntries(
+                                    next, entries.stream().map(Entry::tuple).toList())
+                            : entries);
+        }
         // A loop that gives its name to another keeps its integral. An aggregate that stays is counted again anyway.
         inheritance.getBagsList().stream()
                 .map(Inheritance.OfBag::getFrom)

@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inheritance;
@@ -19,7 +20,7 @@ final class Installation {
     static void install(ShardState state, Plan plan, boolean renamesHealth) {
         Inheritance inheritance =
                 Inheritances.of(plan.source(), state.plan.source().getVersion());
-        Map<String, List<Tuple>> inherited = Inheritances.tuples(state, inheritance);
+        Map<String, List<Entry>> inherited = Inheritances.tuples(state, inheritance, plan);
         AlarmRenames.carryOut(state, plan, inheritance);
         Inheritances.moveRules(state, inheritance, plan);
         Map<String, IndexedBag> followed = new HashMap<>();
@@ -52,12 +53,11 @@ final class Installation {
         for (StoreBagSpec bag : plan.source().getBagsList()) {
             if (state.shardBags.bag(bag.getName()) == null || inherited.containsKey(bag.getName())) {
                 state.shardBags.reset(bag.getName().intern());
-                List<Tuple> first = inherited.getOrDefault(
-                        bag.getName(),
-                        bag.getHoldsList().stream().map(Protos::tuple).toList());
-                for (int index = 0; index < first.size(); index++) {
-                    state.shardBags.add(bag.getName(), new Entry(firstId(plan, index), first.get(index)));
-                }
+                List<Tuple> declared =
+                        bag.getHoldsList().stream().map(Protos::tuple).toList();
+                inherited
+                        .getOrDefault(bag.getName(), firstEntries(plan, declared))
+                        .forEach(entry -> state.shardBags.add(bag.getName(), entry));
             }
         }
         ScheduleMarks.put(state, old, plan);
@@ -82,6 +82,12 @@ final class Installation {
     @SuppressWarnings("ReferenceEquality")
     private static boolean isSame(@Nullable IndexedBag before, @Nullable IndexedBag now) {
         return before == now;
+    }
+
+    static List<Entry> firstEntries(Plan plan, List<Tuple> tuples) {
+        return IntStream.range(0, tuples.size())
+                .mapToObj(index -> new Entry(firstId(plan, index), tuples.get(index)))
+                .toList();
     }
 
     /** Negative, so as not to meet a leader's ids, and different if the bag is dropped and made again. */

@@ -162,12 +162,16 @@ public final class RaisedAlarms {
                 if (isOfAMatch && factVersion >= LIVES_VERSION) {
                     Tuple values = Protos.tuple(op.getEntry().getTuple());
                     Rule rule = plan.rules().get(decided.getMark().getRule());
+                    AlarmNumbers numbers = rule == null ? null : new AlarmNumbers(rule, plan);
                     if (factVersion >= AlarmKey.DETAILS_VERSION) {
-                        alarm.setWording(rule == null ? alarm.getText() : new AlarmNumbers(rule, plan).wording(values));
+                        alarm.setWording(numbers == null ? alarm.getText() : numbers.wording(values));
                     }
                     String wording = alarm.hasWording() ? alarm.getWording() : AlarmText.wording(values, place -> true);
                     told.add(wording);
                     joinEarlierFiring(alarm, wording, decided, raised);
+                    if (alarm.hasWording() && numbers != null && numbers.haveAnUnwatchedName(values)) {
+                        noteAReturn(alarm.build(), raised);
+                    }
                 }
                 raised.add(count(alarm.build(), MOST, factVersion));
             }
@@ -202,6 +206,21 @@ public final class RaisedAlarms {
                     .filter(known -> AlarmText.hasWording(known.getText(), wording))
                     .findFirst()
                     .ifPresent(known -> alarm.setLatestText(alarm.getText()).setText(known.getText()));
+        }
+    }
+
+    /** If the rule has told of another name since it raised this alarm, the cause may have ended and returned, so it counts as new. */
+    private void noteAReturn(Alarm given, List<Long> taken) {
+        Alarm known = open.get(AlarmKey.ofRaised(given));
+        if (known != null
+                && open.values().stream()
+                        .anyMatch(other -> other.getKind().equals(KIND)
+                                && other.getSubject().equals(known.getSubject())
+                                && !taken.contains(other.getId())
+                                && other.getRaisedUs() > known.getRaisedUs())) {
+            open.put(
+                    AlarmKey.ofRaised(known),
+                    known.toBuilder().clearMatchSteadyUs().build());
         }
     }
 

@@ -82,7 +82,11 @@ final class Renames {
             waiting.clear();
             waiting.addAll(names);
         });
-        state.staged.rename(renames);
+        Map<String, String> withStoreBags = new HashMap<>(renames);
+        Inheritances.of(plan.source(), old.source().getVersion())
+                .getBagsList()
+                .forEach(bag -> withStoreBags.put(bag.getFrom(), bag.getTo()));
+        state.staged.rename(withStoreBags);
         return new Plan(renamed.build(), old);
     }
 }

@@ -45,9 +45,7 @@ public final class ShelvedAlarms {
     void rename(AlarmRenames renames) {
         List<Shelving> before = List.copyOf(all.values());
         all.clear();
-        before.forEach(shelving -> follow(shelving.toBuilder()
-                .setSubject(renames.subject(shelving.getKind(), shelving.getSubject()))
-                .build()));
+        before.forEach(shelving -> follow(renames.renamed(shelving)));
     }
 
     void writeTo(BuildingImage.Oversight.Builder backup, long steadyUs) {
