@@ -131,6 +131,21 @@ final class DerivedBagBook {
         return null;
     }
 
+    /** For a put that travels to another site after its commit. Only a constant order can be {@linkplain #check checked} before that. */
+    void checkSent(Line put, String file, int number) {
+        if (settings.containsKey(put.bag())
+                && put.expressions().stream().anyMatch(field -> RuleCheck.constant(field) == null)) {
+            mistakes.stricter()
+                    .add(
+                            file,
+                            number,
+                            "sent order",
+                            () -> put.bag()
+                                    + " is at another site, which could not refuse a wrong value that this rule works out."
+                                    + " Put the value into a store bag there, and let a rule there set it; or else write 'across sites' first");
+        }
+    }
+
     /** A rule may give a setting orders, as a person may, but its value is the shard's to keep. */
     void check(Line line, String file, int number) {
         Setting setting = settings.isEmpty() ? null : settings.get(line.bag());

@@ -288,6 +288,11 @@ final class RuleBook {
                         sites.homeOf(rule), rule.lines(), rule.priority() == Priority.SAFETY, rule.acrossSites());
         if (objection != null) {
             mistakes.stricter().add(file, line, "sites", () -> objection);
+        } else if (Names.home(rule.lines()) != null && !rule.acrossSites()) {
+            String home = sites.homeOf(rule);
+            rule.lines().stream()
+                    .filter(each -> sites.isSentFrom(home, each))
+                    .forEach(put -> derived.checkSent(put, file, line));
         }
     }
 

@@ -86,6 +86,31 @@ class BuildingTableTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "|put annex/wanted (\"value\", 3 + 4)|",
+                "|put annex/wanted (\"value\", 70)|outside its range",
+                "|put annex/wanted (\"value\", ?v)|could not refuse",
+                "|put annex/notes (1); then; put annex/wanted (\"value\", ?v)|could not refuse",
+                "|put annex/hours (\"hours\", ?v)|could not refuse",
+                "priority safety|put annex/wanted (\"value\", ?v + 1)|could not refuse",
+                "across sites|put annex/wanted (\"value\", ?v)|"
+            })
+    void aRuleSendsASettingAtAnotherSiteOnlyAnOrderThatIsKnownToBeSound(
+            @Nullable String options, String line, @Nullable String objection) {
+        String rule =
+                "setpoint annex/wanted holds 5 in 0..9 \"\"\nschedule annex/hours holds \"mon-fri 07:00-19:00\"\nrule r\n"
+                        + Objects.toString(options, "") + "\nwhen; rd ward/fan (\"v\", ?v); do; " + line + "; end";
+
+        if (objection == null) {
+            assertThat(load("building,site\nward,north", rule).rules()).hasSize(1);
+        } else {
+            assertThatThrownBy(() -> load("building,site\nward,north", rule)).hasMessageContaining(objection);
+        }
+    }
+
     @Test
     void aGatewayThatSpansTwoSitesDrawsAWarning() {
         assertThat(load("building,site\nward,north\n").warnings())
