@@ -15,10 +15,11 @@ however late it hears. A brief hold whose part is still pending is no longer for
 
 **Cost.** One sample for a late brief hold, and none for a prompt one. Older gateways pass it on, and older shards ignore it.
 
-**Not covered.** Firmware of 0.2.0 does not report, and no shard can tell without that. Nor does a device whose backlog is full.
+**Not covered.** Firmware of 0.2.0 does not report, and no shard can tell without that. Nor does firmware up to 0.4.0 whose backlog is full.
 
 **Tests.** `LateHoldTest`.
 
-## Still open
+## With a full backlog
 
-A fan with a full backlog gets its hold while the coordinators are paused. The hold is then unlisted while it drives the output. `LateHoldTest` has the expected failure.
+A fan with a full backlog dropped the report. It now keeps up to 16 reports on holds in RAM, with their dates, and numbers them before any other sample once it has room. Reserving room in the backlog was passed over, since every
+sensor would pay for it. `LateHoldTest#aLateHoldIsListedThoughItsDevicesBacklogWasFull` shows it.

@@ -53,6 +53,8 @@ public final class Sampler {
     /** No tuple holds more places after its point. */
     private static final int MOST_PLACES = 18;
 
+    private static final int MOST_OWED_OF_HOLDS = 16;
+
     private record Sensed(Reading reading, long atUptimeUs) {}
 
     private final BoardServices board;
@@ -65,6 +67,9 @@ public final class Sampler {
     private @Nullable List<Sensed> untold;
 
     private final OwedReadings owedReadings;
+    /** News of holds that found no room. It keeps its date, so no later sample may pass it. */
+    private final ArrayDeque<Change.Sampled> owedOfHolds = new ArrayDeque<>(0);
+
     private final TreeSet<Integer> owedOverflows = new TreeSet<>();
     /** The sensors whose gaps have begun and not ended. */
     private final BitSet inGap = new BitSet();
@@ -72,6 +77,7 @@ public final class Sampler {
     private OptionalInt droppedAt = OptionalInt.empty();
 
     private boolean owesBoot;
+    private long startedUs;
     private long clockAtBootMs;
 
     public Sampler(BoardServices board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
@@ -89,7 +95,9 @@ public final class Sampler {
         owedReadings.clear();
         owedOverflows.clear();
         inGap.clear();
+        owedOfHolds.clear();
         owesBoot = true;
+        startedUs = board.uptimeUs();
         earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
         List<Sensed> waiting = new ArrayList<>(untold == null ? List.of() : untold);
         waiting.addAll(earlyEvents);
@@ -156,7 +164,7 @@ public final class Sampler {
         voter.fitnessChanged();
     }
 
-    /** Tells the shard, whose clock may have missed some of the hold's time. With no room for that, the shard's count ends it later. */
+    /** Tells the shard, whose clock may have missed some of the hold's time. */
     public void ranOut(Change.Holding hold) {
         tellOf(hold, Value.of(hold.id()));
     }
@@ -172,9 +180,26 @@ public final class Sampler {
     }
 
     private void tellOf(Change.Holding hold, Value news) {
-        if (!owesBoot && memory.backlog().hasRoomFor(news)) {
-            changes.write(new Change.Sampled(Kind.READING, hold.op().point(), news, nowMs()));
+        if (owedOfHolds.size() < MOST_OWED_OF_HOLDS) {
+            owedOfHolds.add(new Change.Sampled(Kind.READING, hold.op().point(), news, nowMs()));
         }
+        tellOfHolds();
+    }
+
+    private void tellOfHolds() {
+        while (!owesBoot
+                && !owedOfHolds.isEmpty()
+                && memory.backlog().hasRoomFor(owedOfHolds.element().value())) {
+            changes.write(owedOfHolds.remove());
+        }
+    }
+
+    /** Sample times never go back, so one that goes before the owed news of a hold is dated no later than that. */
+    private long dateMs(long atUptimeUs) {
+        long atMs = clockAtBootMs + atUptimeUs / MS;
+        return owedOfHolds.isEmpty()
+                ? atMs
+                : Math.min(atMs, owedOfHolds.element().atMs());
     }
 
     /** Numbers a sample that only repeats the device's condition, if there is room. */
@@ -336,13 +361,16 @@ public final class Sampler {
 
     private void catchUp() {
         long nowUs = board.uptimeUs();
-        if (memory.isBlank() || (owesBoot && !number(Kind.BOOT, 0, null, nowUs))) {
+        // The shard judges by a boot's date which holds that has ended.
+        long bootUs = Math.max(startedUs, (memory.backlog().newestAtMs() - clockAtBootMs) * MS);
+        if (memory.isBlank() || (owesBoot && !number(Kind.BOOT, 0, null, Math.min(nowUs, bootUs)))) {
             return;
         }
         // A shard may take BOOT to mean fit, so a fault that outlasts a power cut is told again.
         BoardCondition fitness = board.fitness();
         boolean tellsFitness = fitness != memory.fitness() || (owesBoot && fitness != BoardCondition.OK);
         owesBoot = false;
+        tellOfHolds();
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
         }
@@ -375,7 +403,7 @@ public final class Sampler {
     /** Flash has the news at once, so that a power cut cannot take it. */
     private void lose(int point, long atUptimeUs) {
         if (memory.backlog().takesAnOverflow()) {
-            changes.write(new Change.Sampled(Kind.OVERFLOW, point, null, clockAtBootMs + atUptimeUs / MS));
+            changes.write(new Change.Sampled(Kind.OVERFLOW, point, null, dateMs(atUptimeUs)));
         } else {
             owedOverflows.add(point);
         }
@@ -406,9 +434,8 @@ public final class Sampler {
     }
 
     private boolean number(Kind kind, int point, @Nullable Reading reading, long atUptimeUs) {
-        var sample = new Change.Sampled(
-                kind, point, reading == null ? null : reading.value(), clockAtBootMs + atUptimeUs / MS);
-        if (!memory.backlog().hasRoomFor(sample.value())) {
+        var sample = new Change.Sampled(kind, point, reading == null ? null : reading.value(), dateMs(atUptimeUs));
+        if (!memory.backlog().hasRoomFor(sample.value()) || (kind != Kind.BOOT && !owedOfHolds.isEmpty())) {
             return false;
         }
         changes.write(sample);

@@ -60,6 +60,7 @@ public final class Devices implements Cells.Listener {
     private final NameplateLog nameplateLog;
     private final ReadingMerger readingMerger;
     private final TimedParts timedParts;
+    private final HoldsAfterBoots holdsAfterBoots;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Heard>> earlySamples = new HashMap<>();
     private final Map<String, TokenBucket> joins = new HashMap<>();
@@ -84,6 +85,7 @@ public final class Devices implements Cells.Listener {
         timedParts = new TimedParts(context);
         this.offers = offers;
         this.context = context;
+        holdsAfterBoots = new HoldsAfterBoots(context);
         this.claims = claims;
         this.orders = orders;
         this.reach = reach;
@@ -401,11 +403,12 @@ public final class Devices implements Cells.Listener {
         return sample.getNumber() - sample.getSkipped().getCount();
     }
 
-    private void log(DeviceSpec device, DeviceState state, Sample sample) {
+    private void log(DeviceSpec device, DeviceState state, Sample heard) {
         String name = device.getName();
-        long takenUs = sample.hasAfterPreviousMs()
-                ? Math.min(context.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
-                : context.steadyUs() - sample.getAgeMs() * 1000;
+        long takenUs = heard.hasAfterPreviousMs()
+                ? Math.min(context.steadyUs(), state.sampledUs() + heard.getAfterPreviousMs() * 1000)
+                : context.steadyUs() - heard.getAgeMs() * 1000;
+        Sample sample = holdsAfterBoots.judged(device, heard, takenUs);
         // A change that its rules have yet to see must not share this sample's earlier date.
         context.agenda().matchNow();
         backlogs.logged(name, takenUs);
@@ -501,6 +504,9 @@ public final class Devices implements Cells.Listener {
                                         .setNumber(part.getNumber())));
             }
             for (Holding hold : context.state().device(device.getName()).holds()) {
+                if (ActuatorHolds.isBrief(hold) && hold.getOp().getNumber() == part.getNumber()) {
+                    holdsAfterBoots.briefHoldAcknowledged(device.getName());
+                }
                 if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
                     context.log().recordLazily(ActuatorHolds.start(hold, context.steadyUs()));
                 }

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 
 /** A brief hold that reaches its device, or is acknowledged, long after the commit. */
@@ -69,7 +68,6 @@ class LateHoldTest {
     }
 
     @Test
-    @KnownBug(name = "late-brief-hold-is-not-listed", failsWith = "listed after a full backlog")
     void aLateHoldIsListedThoughItsDevicesBacklogWasFull() {
         assertThat(listedBehind(5)).isOne();
         assertThat(listedBehind(400)).as("listed after a full backlog").isOne();
