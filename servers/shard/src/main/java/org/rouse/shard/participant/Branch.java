@@ -20,6 +20,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
+import org.rouse.rules.Owners;
 import org.rouse.rules.TiedLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.battery.Spender;
@@ -297,8 +298,15 @@ final class Branch {
         }
     }
 
+    /** Whether it releases a hold whose time is up, as a device that had kept its power would do whatever stood in the way. */
+    boolean endsAHold() {
+        return !request.getForClient() && request.getCause() == Owners.TIME_IS_UP.hashCode();
+    }
+
     Spender spender() {
-        return Spender.of(request.getCause(), request.getOnReadings(), urgency, timeUs);
+        return endsAHold()
+                ? new Spender(request.getCause(), false, true, timeUs)
+                : Spender.of(request.getCause(), request.getOnReadings(), urgency, timeUs);
     }
 
     ErrorSource culprit() {

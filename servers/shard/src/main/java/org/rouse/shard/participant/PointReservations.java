@@ -67,6 +67,7 @@ final class PointReservations {
     @Nullable
     String firstBagKeptFrom(Branch branch, List<Effect> effects) {
         if (branch.request.getFollowUp()
+                || branch.endsAHold()
                 || (line.isEmpty() && context.state().staged().transactions().isEmpty())) {
             return null;
         }
