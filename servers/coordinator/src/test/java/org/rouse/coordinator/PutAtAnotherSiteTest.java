@@ -209,6 +209,23 @@ class PutAtAnotherSiteTest {
     }
 
     @Test
+    void aTransactionThatTakesFromABagAfterAMoveDoesNotQueueItsPutIntoIt() {
+        submit(1, "b1", "put b1/spare (1)");
+        cluster.loses = "shard/b1"::equals;
+        send(0, 600);
+        operator.apply(1, Sites.kept(Sites.of(4, "bag b1/spare\n"), "b4,north,"));
+        operator.waitS(20);
+        cluster.loses = mailbox -> false;
+
+        assertThat(submit(1, "b3", "put b3/notes (0); get b1/spare (?n); put b1/spare (?n + 1)"))
+                .matches(TestOperator::isCommitted);
+
+        assertThat(numbersIn("b1", "b1/spare")).containsExactly(2L);
+        operator.waitS(5);
+        assertThat(arrived()).isEqualTo(numbers(0, 600));
+    }
+
+    @Test
     void aLockAcrossSitesLastsUnderAnAlarmUntilTheLineIsBack() {
         cluster.delayUs = (from, mailbox) -> mailbox.equals("shard/b3") ? 100_000 : 0;
         submit(4, "b3", "across sites; put b3/notes (0); put b1/notes (0)");

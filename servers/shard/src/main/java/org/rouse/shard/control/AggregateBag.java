@@ -42,13 +42,12 @@ final class AggregateBag extends DerivedBag {
     private final Pattern reading;
 
     AggregateBag(LeaderContext context, Home home, String bag, Priority priority, Aggregate aggregate) {
-        super(context, home, bag, priority, priority == Priority.SAFETY ? 0 : SPACING_US);
+        super(context, home, bag, priority, isPressing(context, bag, priority) ? 0 : SPACING_US);
         this.aggregate = aggregate;
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
-        // Another building's rule may be for safety, and would take the lack of a value for the end of its match.
-        boolean isPressing =
-                priority == Priority.SAFETY || context.plan().exported().contains(bag);
+        // A safety rule would take the lack of a value for the end of its match.
+        boolean isPressing = isPressing(context, bag, priority);
         aggregate.devices().stream()
                 .filter(device -> ResumedSensors.isAwaited(context.state(), device, aggregate.point()))
                 .filter(device -> !isPressing || ResumedSensors.isRestored(context.state(), device))
@@ -77,6 +76,11 @@ final class AggregateBag extends DerivedBag {
         return tally.tuples().stream()
                 .filter(tuple -> tuple.size() > 1 || awaited.isEmpty())
                 .toList();
+    }
+
+    /** The plan does not say whether another building's reader is for safety. */
+    private static boolean isPressing(LeaderContext context, String bag, Priority priority) {
+        return priority == Priority.SAFETY || context.plan().exported().contains(bag);
     }
 
     private boolean count(String device) {
