@@ -16,12 +16,13 @@ and judging the record without its faults, gave the same finding in 7 of 64 seed
 
 **Not built.** Taking any small step back of the clock for no outage. A suspended machine's clock would make a long one look small.
 
-**Left.** A member that has installed a snapshot, and leads before it gets any further entry, still logs an outage. It really does not know the time.
+**Left.** A member that has installed a snapshot, and leads before it gets any further entry, still logs an outage if its leader had no age for it: the snapshot was from disk, or ended with an entry of the log's own. It really does not know the time.
 
 ## What else those seeds found
 
 Three of the 200 failed `no-false-miss`: [a skipped break kept a vote](bug-vote-on-a-skipped-reading.md#a-skipped-break-kept-a-vote). Eight failed `shown-in-time` even with the faults on record; in those that were read, a part showed as pending for 5.1 to 5.6 s. That is not traced.
 
-## Still open
+## Straight after a snapshot
 
-A member that leads straight after a snapshot drops a pending brief hold with a shared start, as after a real outage. `LeaderFromSnapshotTest` has the expected failure.
+A member that led straight after installing a snapshot dropped a pending brief hold, as after a real outage. The leader now sends the age of the snapshot's last entry with its pieces, which older nodes ignore.
+`SnapshotAgeTest` shows that the age arrives, and `LeaderFromSnapshotTest` that the hold stays. That test's log had told the new leader nothing, just as after a power cut, and now tells the age.

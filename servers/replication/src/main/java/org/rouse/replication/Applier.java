@@ -117,6 +117,10 @@ final class Applier {
     private void compact(Raft raft, long index) {
         SnapshotHeader header = raft.headerAt(index).build();
         Supplier<Snapshot> captured = snapshot(header.toBuilder());
+        // The time of any other entry says nothing of when the machine's last one was made.
+        if (raft.entry(index).hasCommand()) {
+            raft.receipts().noteSnapshot(header.getLast());
+        }
         raft.compact(header, tailStart(raft, index));
         bytesSinceSnapshot = 0;
         store.inBackground(captured, background, snapshot -> {

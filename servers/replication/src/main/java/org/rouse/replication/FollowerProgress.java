@@ -276,7 +276,7 @@ final class FollowerProgress {
     }
 
     private void sendPiece(SnapshotPiece.Builder piece) {
-        outbox.send(node, Envelope.newBuilder().setPiece(piece));
+        outbox.send(node, Envelope.newBuilder().setPiece(raft.receipts().withAge(piece)));
     }
 
     private record Sent(long lastIndex, int bytes) {}

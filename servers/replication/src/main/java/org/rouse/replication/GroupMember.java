@@ -128,6 +128,14 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public OptionalLong snapshotMadeByUs() {
+        Snapshot snapshot = roles.raft().snapshot();
+        return snapshot == null || snapshot.header().getOverridden() || machine.isBehind()
+                ? OptionalLong.empty()
+                : roles.raft().receipts().snapshotMadeByUs(snapshot.header().getLast());
+    }
+
+    @Override
     public List<String> members() {
         return List.copyOf(roles.raft().voters());
     }
@@ -392,7 +400,9 @@ final class GroupMember implements Member {
 
     private void restart(StoredLog stored) {
         roles.close();
+        Receipts former = roles.raft().receipts();
         roles = newRoles(stored);
+        roles.raft().receipts().inheritSnapshot(former);
         roles.resume(0);
     }
 

@@ -38,6 +38,11 @@ public interface Replica {
         return OptionalLong.empty();
     }
 
+    /** The same for the last entry of the snapshot that the machine is being given. */
+    default OptionalLong snapshotMadeByUs() {
+        return OptionalLong.empty();
+    }
+
     /** The state that a group replicates. */
     interface Machine {
         /** Applies an entry that is on a majority of disks. Entries up to the last snapshot are not repeated. */

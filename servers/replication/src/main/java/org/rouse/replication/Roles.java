@@ -144,6 +144,7 @@ final class Roles {
             }
             case PIECE -> {
                 if (current) {
+                    raft.receipts().noteAge(message.getPiece());
                     follower(from, term).piece(message.getPiece());
                 }
             }

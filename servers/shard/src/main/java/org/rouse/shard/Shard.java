@@ -273,6 +273,9 @@ public final class Shard implements Replica.Machine {
     public void restore(MachineImage snapshot) {
         overridden = false;
         committedState.restore(snapshot);
+        if (replica != null) {
+            replica.snapshotMadeByUs().ifPresent(committedState.clock()::keepUpSince);
+        }
     }
 
     @Override

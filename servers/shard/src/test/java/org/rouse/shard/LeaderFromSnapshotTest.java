@@ -3,7 +3,6 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 
 /** The lead passes on at once, while one of two brief holds is on its way. Only an outage of all coordinators should drop it. */
 class LeaderFromSnapshotTest {
@@ -15,9 +14,8 @@ class LeaderFromSnapshotTest {
     }
 
     @Test
-    @KnownBug(name = "elections-pass-for-an-outage", failsWith = "the alarms after the election")
     void aLeaderThatHasJustInstalledASnapshotDropsNoHold() {
-        assertNothingIsDroppedAfter(campus.log("a")::electAnother);
+        assertNothingIsDroppedAfter(campus.log("a")::electOneThatWasSentASnapshot);
     }
 
     private void assertNothingIsDroppedAfter(Runnable election) {

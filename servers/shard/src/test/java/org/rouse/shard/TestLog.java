@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -17,6 +18,7 @@ final class TestLog {
     private final String building;
     private final List<byte[]> committed = new ArrayList<>();
     private long term;
+    private long committedUs;
     private @Nullable Shard shard;
     /** While set, nothing commits. */
     boolean stalled;
@@ -37,7 +39,12 @@ final class TestLog {
 
     /** The new leader has what was committed, through a snapshot, and nothing that was only proposed. */
     void electAnother() {
-        elect(false);
+        elect(false, OptionalLong.empty());
+    }
+
+    /** The new leader has a snapshot from the last, which told it the age of that. */
+    void electOneThatWasSentASnapshot() {
+        elect(false, OptionalLong.of(committedUs));
     }
 
     /** Nobody leads for this long, and the next leader's steady clock misses that time. */
@@ -50,10 +57,10 @@ final class TestLog {
 
     /** The new leader has followed the log, so that it knows of no outage. */
     void electAFollower() {
-        elect(true);
+        elect(true, OptionalLong.empty());
     }
 
-    private void elect(boolean hasFollowed) {
+    private void elect(boolean hasFollowed, OptionalLong snapshotUs) {
         Shard former = shard;
         if (former != null) {
             former.stoppedLeading();
@@ -67,6 +74,11 @@ final class TestLog {
             public void propose(long inTerm, byte[] entry) {
                 proposed.add(entry);
                 campus.clock.after(commitUs, () -> commitOne(inTerm));
+            }
+
+            @Override
+            public OptionalLong snapshotMadeByUs() {
+                return snapshotUs;
             }
 
             @Override
@@ -99,6 +111,7 @@ final class TestLog {
             campus.clock.after(1_000, () -> commitOne(inTerm));
         } else if (inTerm == term) {
             committed.add(proposed.remove());
+            committedUs = campus.loop().nowUs();
             shard().apply(committed.size(), term, committed.get(committed.size() - 1));
         }
     }
