@@ -8,7 +8,7 @@
 
 **Fix.** `SlowCommits` logs `PartsDated` (cluster version 3), and a dated part counts from that date. A part is dated only once.
 A leader dates the parts of an entry of its own that took a second or more to commit.
-A new leader dates the parts that it did not see committed within a second, if they were proposed in the last 5 s of the log. No bound is under 10 s, so these had no alarm when the log ended.
+A new leader dates the parts that it did not see committed within a second, if they were proposed in the last 10 s of the log. No bound is under 10 s, so these had no alarm when the log ended.
 
 **Not chosen.** Dating each pending part would cost a fact for most commits. Counting from each new leader's start would clear true alarms at every failover.
 
@@ -17,10 +17,16 @@ A new leader dates the parts that it did not see committed within a second, if t
 **A wait of under a second** is not logged, so a part with no date now counts from a second after its proposal. The alarm is up to 1 s late and never early. A leader could be exact from memory for its own commits,
 but its successor would then take the alarm back for that second.
 
-**Left.** By the code, and not tested: a wait is not logged in a paused shard, or for a part that was proposed more than 5 s before the last entry of a leader that never committed it.
+**Left.** By the code, and not tested: a wait is not logged in a paused shard, or for a part that was proposed more than 10 s before the last entry of a leader that never committed it.
 
 **Tests.** `EarlyOverdueTest`.
 
-## Still open
+## From a snapshot, or behind a prompt entry
 
-A leader that has a slow commit only from a snapshot does not date it, and shows it `overdue` 10 s after the commit. Two tries with a paused shard showed nothing early. `InheritedOverdueTest` has the expected failure.
+A leader that had a slow commit only from a snapshot showed it `overdue` 10 s after the commit. There were three causes:
+
+- The snapshot did not say that a date was owed. Its header now does, from cluster version 5.
+- A prompt entry hid a slow one before it, though it had been proposed too early to have the date. Only a later one counts now.
+- A new leader looked back 5 s. It now looks back 10 s, which is still under every bound.
+
+`InheritedOverdueTest` shows it. Two tries with a paused shard showed nothing early.

@@ -193,6 +193,9 @@ final class CommittedState implements ShardState.Listener {
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .addAllUnreported(unreported.all());
+        if (version >= 5) {
+            clock().slowFromUs().ifPresent(header::setSlowFromSteadyUs);
+        }
         if (recorder != null) {
             recorder.writeTo(header);
         }

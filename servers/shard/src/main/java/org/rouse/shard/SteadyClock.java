@@ -13,8 +13,8 @@ import org.rouse.shard.proto.TookOver;
  * an unknown time if the replica has it only from old entries, as after a power cut.
  */
 final class SteadyClock {
-    /** Half the least bound of a part, so no leader that wrote the last entry has found such a part overdue. */
-    private static final long LAST_ENTRIES_US = 5_000_000;
+    /** Less than the least bound of a part, so no leader that wrote the last entry has found such a part overdue. */
+    private static final long LAST_ENTRIES_US = 10_000_000;
 
     /** Coordinators' dates may differ by this and still be right. */
     private static final long DATES_AGREE_WITHIN_US = 1_000_000;
@@ -33,6 +33,9 @@ final class SteadyClock {
     private long dateAheadUs;
     /** The time of the last entry that this replica saw committed soon after it was proposed. */
     private long promptEntryUs;
+
+    /** When it last saw a slow commit. No entry that was proposed before that can have the commit's date. */
+    private long slowCommitUs = Long.MIN_VALUE;
 
     SteadyClock(Loop loop) {
         this.loop = loop;
@@ -63,7 +66,10 @@ final class SteadyClock {
         hasRun = true;
         lastEntryUs = entry.getSteadyUs();
         lastEntryWallUs = entry.getWallUs();
-        if (nowUs() - lastEntryUs < SlowCommits.SLOW_US) {
+        if (nowUs() - lastEntryUs >= SlowCommits.SLOW_US) {
+            slowCommitUs = nowUs();
+        } else if (isNewClock || lastEntryUs >= slowCommitUs) {
+            slowCommitUs = Long.MIN_VALUE;
             promptEntryUs = lastEntryUs;
         }
     }
@@ -96,7 +102,7 @@ final class SteadyClock {
         hasRun = true;
         lastEntryUs = header.getSteadyUs();
         lastEntryWallUs = header.getWallUs();
-        promptEntryUs = lastEntryUs;
+        promptEntryUs = header.hasSlowFromSteadyUs() ? header.getSlowFromSteadyUs() : lastEntryUs;
     }
 
     /** The last entry came from a leader that was still at work. */

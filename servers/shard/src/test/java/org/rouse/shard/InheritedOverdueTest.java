@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -18,7 +17,6 @@ class InheritedOverdueTest {
     }
 
     @Test
-    @KnownBug(name = "overdue-counts-from-the-proposal", failsWith = "but was: OVERDUE")
     void aSlowCommitIsNotOverdueBeforeItsBoundUnderALeaderThatHasItFromASnapshot() {
         assertPendingTenSecondsAfterTheCommit(true);
     }
