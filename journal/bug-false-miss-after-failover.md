@@ -13,3 +13,5 @@ rules too was passed over, since it costs a fact for each change.
 **Cost.** None, and no format changes.
 
 **Test.** `MissedTest.aServedMatchIsNotMissedThoughANewLeaderDatesItsEndBeforeItsBeginning` fails without the fix.
+
+Seed 218 of `SeededInterlocksTest` failed `no-false-miss` on 0.4.0 too, with a one-bag rule. A bisection shows that it passes from this fix on.

@@ -17,4 +17,11 @@ If they would use the same tuple, the taker waits. Trying the lines, and not onl
 
 ## Still open
 
-At a round trip of 400 ms, a `comfort` request gets the tuple. `AwaitedTupleTest` has the expected failure.
+At a round trip of 400 ms, a `comfort` request gets a tuple that comes 430 ms after the `safety` request was made. `AwaitedTupleTest` has the expected failure.
+
+The guess that the tuple is kept too briefly was wrong: keeping it for longer changed nothing, and was undone. The home first asks what the names mean, so its first look arrives after 600 ms.
+A tuple that comes after that goes to the `safety` request, at round trips of 200 to 500 ms (`aDistantSafetyRequestGetsATupleThatItHasLookedFor`).
+
+Until then the tuple's shard cannot tell this run from one in which a `comfort` request asked for the name. Sending the lines with that question would shorten the gap by a round trip, but not close it.
+
+At a round trip of 600 ms, the same request did not commit in its 5 s even with the tuple there and no rival. That is not traced.

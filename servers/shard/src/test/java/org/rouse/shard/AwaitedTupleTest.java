@@ -79,6 +79,22 @@ class AwaitedTupleTest {
         assertThat(msUntilARivalHasThePermit(campus)).isBetween(500L, 620L);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {100_000, 200_000, 250_000})
+    void aDistantSafetyRequestGetsATupleThatItHasLookedFor(long oneWayUs) {
+        for (long waitedMs = 400; waitedMs < 1_000; waitedMs += 130) {
+            TestCampus campus = new TestCampus();
+            campus.betweenShardsUs = oneWayUs;
+            campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+            campus.pass(waitedMs);
+
+            offerToRivals(campus, "get b/store (1)", "b/store");
+            campus.pass(5_000);
+
+            assertThat(keysCommitted(campus)).as("after %d ms", waitedMs).contains("urgent");
+        }
+    }
+
     @Test
     @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
     void aSafetyRequestGetsAnAwaitedTupleAtARoundTripOf400Milliseconds() {
