@@ -1,11 +1,13 @@
-# The rest of a stage goes ahead without its superseded command
+# The rest of a stage went ahead without its superseded command
 
-**Found** by reading, by the author of the fixes of stages. The bug is open.
+**Found** by reading, by the author of the fixes of stages.
 
 **Showed.** In the simulation, a stage waited to start a fan and open a damper. A `safety` put stopped the fan, and the damper then opened.
 
 **Cause.** Only later stages wait for the alarm `dropped`. The outputs end as the two commits would have left them in their order, but the damper moves after the stop.
 
-**No fix was tried.** Holding the rest back needs the stage's other buildings to wait too, and must spare a `safety` stage. The check `then-order` would have to change with it.
+**Fix.** A countered part holds up its own stage too, in every building, until the alarm is acknowledged. A `safety` stage goes ahead, since the rest of it may shut the gas. So does one that only has tuples left.
 
-**Test.** `WholeStageTest` has the expected failure.
+**Cost.** `StagedPart.is_tied`, in cluster version 5. A branch does not know the other buildings' lines, so it raises `dropped` even where its command was alone in its stage.
+
+**Test.** `WholeStageTest#aStageDoesNotGoOnWithoutACommandThatWasSuperseded`.

@@ -30,6 +30,7 @@ import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.StagedParts;
 
 /**
  * Carries out what stands after {@code then}, once every earlier stage is over in every shard.
@@ -183,6 +184,9 @@ public final class FollowUps {
         if (parts.stream()
                         .anyMatch(part -> part.hasTiming() && !part.getTiming().hasStartSteadyUs())
                 || (isHome && home.deliveries.isShared(txn, open) && !addPartsAbroad(txn, open, parts))) {
+            return;
+        }
+        if (parts.stream().anyMatch(StagedParts::holdsUpItsStage)) {
             return;
         }
         if (parts.stream().allMatch(part -> tries.leftOut.contains(part.getBag()))) {

@@ -76,12 +76,18 @@ public final class StagedParts {
                         .toList();
     }
 
-    /** The parts of one stage that have yet to be sent. */
+    /** Whether the rest of its stage waits with it for a person, since another commit has countered it. */
+    public static boolean holdsUpItsStage(StagedPart part) {
+        return part.getIsTied() && part.getWasCountered();
+    }
+
+    /** The parts of one stage that have yet to be sent, and those that hold it up. */
     public List<StagedPart> waitingIn(TxnId txn, int stage) {
         return stage == 0
                 ? List.of()
                 : of(txn).stream()
-                        .filter(part -> part.getStage().getNumber() == stage && part.getOpsCount() > 0)
+                        .filter(part -> part.getStage().getNumber() == stage
+                                && (part.getOpsCount() > 0 || holdsUpItsStage(part)))
                         .toList();
     }
 
@@ -114,6 +120,8 @@ public final class StagedParts {
                                 .setSinceSteadyUs(steadyUs));
                 if (op.getStage() > 0) {
                     part.addOps(op).setHasLater(state.factVersion >= 5 && op.getStage() < lastStage);
+                    part.setIsTied(
+                            state.factVersion >= 5 && urgency != Urgency.SAFETY && mayShareItsStage(op, ops, txn));
                 } else {
                     part.setNumber(op.getNumber());
                 }
@@ -121,6 +129,15 @@ public final class StagedParts {
         }
         parts.values().forEach(part -> add(part.build()));
         changed.add(txn);
+    }
+
+    /** A branch knows only its own building's ops. */
+    private boolean mayShareItsStage(Op op, List<Op> ops, TxnId txn) {
+        return !txn.getHome().equals(state.plan.source().getBuilding())
+                || ops.stream()
+                        .anyMatch(other -> other.getStage() == op.getStage()
+                                && other.getNumber() > 0
+                                && !(other.getBag().equals(op.getBag()) && Ops.replaces(other, op)));
     }
 
     void add(StagedPart part) {
@@ -175,7 +192,8 @@ public final class StagedParts {
                         parts,
                         index,
                         without(part, waiting -> Ops.replaces(op, waiting), Protos.text(by))
-                                .setWasCountered(part.getWasCountered() || (part.getHasLater() && counters(op, part)))
+                                .setWasCountered(part.getWasCountered()
+                                        || ((part.getHasLater() || part.getIsTied()) && counters(op, part)))
                                 .setNumber(op.getNumber()));
             }
         }
@@ -204,7 +222,10 @@ public final class StagedParts {
                     String text = "of its part of " + Protos.text(stage.getTxn()) + ", " + told.getSuperseded();
                     told.setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, bag, text, wallUs));
                 }
-                replace(parts, index, told.clearSuperseded().clearWasCountered());
+                replace(
+                        parts,
+                        index,
+                        told.clearSuperseded().setWasCountered(told.getIsTied() && told.getWasCountered()));
             }
         }
         sweep(bag);
@@ -248,7 +269,13 @@ public final class StagedParts {
         for (StagedPart part : all()) {
             if (alarm != 0 && part.getAwaitsAlarm() == alarm) {
                 List<StagedPart> parts = requireNonNull(byBag.get(part.getBag()));
-                replace(parts, parts.indexOf(part), part.toBuilder().clearAwaitsAlarm());
+                replace(
+                        parts,
+                        parts.indexOf(part),
+                        part.toBuilder()
+                                .clearAwaitsAlarm()
+                                .setWasCountered(part.getWasCountered()
+                                        && !part.getSuperseded().isEmpty()));
                 sweep(part.getBag());
             }
         }

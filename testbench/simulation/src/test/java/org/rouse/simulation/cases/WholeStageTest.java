@@ -8,14 +8,12 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A commit opens a valve at 2 s. That is out of reach for a while, so other things can happen before the next stage. */
@@ -98,13 +96,13 @@ class WholeStageTest {
         assertThat(stage.play(60).moves("a/damper")).hasSize(speed == 80 ? 1 : 0);
     }
 
-    @Test
-    @KnownBug(name = "superseded-command-leaves-its-stage", failsWith = "the damper beside a stopped fan")
-    void aStageDoesNotGoOnWithoutACommandThatWasSuperseded() {
-        Stage stage = plant("normal", "put a/fan ('v', 80); put a/damper ('v', 100)", 6)
-                .request(4_000, "other", SAFETY, lines("put a/fan ('v', 0)"));
+    @ParameterizedTest
+    @CsvSource({"a/fan, a/damper", "a/fan, b/damper", "b/fan, a/damper", "b/fan, b/damper"})
+    void aStageDoesNotGoOnWithoutACommandThatWasSuperseded(String fan, String damper) {
+        Stage stage = plant("normal", "put " + fan + " ('v', 80); put " + damper + " ('v', 100)", 6)
+                .request(4_000, "other", SAFETY, lines("put " + fan + " ('v', 0)"));
 
-        assertThat(stage.play(60).moves("a/damper"))
+        assertThat(stage.play(60).moves(damper))
                 .as("the damper beside a stopped fan")
                 .isEmpty();
     }
