@@ -4,7 +4,7 @@ import math
 import re
 from collections import Counter, defaultdict
 
-from .history import CLOCK_SLACK_S
+from .history import CLOCK_SLACK_S, moment
 from .holds import VERSION_SPREADS_S
 from .reports import open_alarms
 
@@ -16,6 +16,7 @@ def then_order(history):
     """A later stage acts once, after the earlier ones are applied and before any newer command; or it is superseded.
 
     What stands behind a superseded command waits until that one's alarm `dropped` is acknowledged, and is then carried out.
+    Below `safety`, so does the rest of its own stage, if that commands a device or the superseded command is away from the home.
     """
     follow_ups, commands = defaultdict(list), defaultdict(list)
     for commit in history.commits:
@@ -24,7 +25,9 @@ def then_order(history):
         for item in commit.items("put"):
             if history.role(item) == "actuator":
                 commands[item[:2]].append(commit)
-    superseded = {report["body"].get("follows") for report in history.reports if report["body"]["reason"] == "superseded"}
+    given_up = [report["body"] for report in history.reports if report["body"]["reason"] == "superseded"]
+    superseded = {body.get("follows") for body in given_up}
+    superseded_at = {(body.get("follows"), body["bag"]): moment(body["decided"]) for body in reversed(given_up)}
     for name in follow_ups.keys() - history.by_name.keys():
         yield f"{follow_ups[name][0]} follows no commit"
     stoppers = set()
@@ -40,13 +43,26 @@ def then_order(history):
             yield from _early_stages(history, commit, follow_ups[commit.name])
             for stage, op, item in commit.later:
                 behind = {(verb, other) for at, verb, other in commit.later if at > stage}
-                if behind and not done[op, item]:  # No value is written twice, so another one took its place.
+                if done[op, item]:  # Otherwise another value took its place, since none is written twice.
+                    continue
+                if behind:
                     stoppers.add((commit.name, item[0]))
                     yield from _unbidden(history, commit, item, [each for each in follow_ups[commit.name] if behind & set(each.ops)])
+                beside = {(verb, other) for at, verb, other in commit.later if at == stage and other[:2] != item[:2]}
+                if _halts_its_stage(history, commit, item, beside):
+                    stoppers.add((commit.name, item[0]))
+                    since = superseded_at.get((commit.name, item[0]), -math.inf) + CLOCK_SLACK_S
+                    rest = [each for each in follow_ups[commit.name] if beside & set(each.ops) and each.decided > since]
+                    yield from _unbidden(history, commit, item, rest)
     for alarm in [entry["alarm"] for entry in history.all("acknowledge")] + open_alarms(history):
         if alarm["kind"] == "dropped" and _part_of(alarm) not in stoppers:
             yield f"no stage stood behind a superseded command there, and there is the alarm {alarm}"
     yield from _late_commands(history)
+
+
+def _halts_its_stage(history, commit, item, beside):
+    is_away = item[0].partition("/")[0] != commit.name.partition(".")[0]
+    return commit.priority != "safety" and (is_away or any(other[0] in history.site["devices"] for _, other in beside))
 
 
 def _part_of(alarm):

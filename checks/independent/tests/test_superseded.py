@@ -116,6 +116,36 @@ class Readings(Case):
         self.breaks("no-match-forgotten")
 
 
+class RestOfAStage(Case):
+    def supersede(self, txn, *stage):
+        self.story.commit(txn, 10, 11, RECEIPT, "then", *stage)
+        self.story.final["a/log"] = [["receipt", 9]]
+        command(self.story, 11.5)
+        self.story.follow(txn, "given up", 11.6, outcome="aborted", reason="superseded", bag=VENT)
+
+    def acknowledge(self, txn, t):
+        self.story.note("acknowledge", t + 0.1, sent=t, alarm={"kind": "dropped", "subject": VENT, "text": f"of its part of {txn}, put"})
+
+    def test_another_command_goes_on_after_the_acknowledgement_and_not_before(self):
+        start = "put", FAN, "position", 8
+        for acknowledged, broken in ((14, []), (16, ["then-order"])):
+            self.setUp()
+            self.supersede("a.1.1", OPEN, start)
+            self.acknowledge("a.1.1", acknowledged)
+            self.breaks("then-order")
+            self.story.follow("a.1.1", "rest", 15, start)
+            self.story.device(15.5, FAN, "act", "position", 8)
+            self.story.final[FAN] = [["position", 8]]
+            self.breaks(*broken)
+
+    def test_a_last_command_that_is_alone_has_an_alarm_only_away_from_its_home(self):
+        for txn, broken in (("b.1.1", []), ("a.1.1", ["then-order"])):
+            self.setUp()
+            self.supersede(txn, OPEN)
+            self.acknowledge(txn, 14)
+            self.breaks(*broken)
+
+
 class StagesBehind(Case):
     def setUp(self):
         super().setUp()

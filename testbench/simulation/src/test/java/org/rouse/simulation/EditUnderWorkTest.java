@@ -171,6 +171,23 @@ class EditUnderWorkTest {
     }
 
     @Test
+    void theRestOfALastStageWaitsWithACommandThatAnEditMakesImpossible() {
+        String fan = LAMP + "b1/damper,open,actuator,number,,0,\nb1/fan,speed,actuator,number,";
+        EditedCampus site = new EditedCampus(fan + ",0,\n", "");
+        site.commitBehindTheBackOf(
+                "b1/lamp",
+                Action.KILL,
+                "b1/fan",
+                "k",
+                "put b1/lamp (\"on\", 1); then; put b1/fan (\"speed\", 2); put b1/damper (\"open\", 1)");
+        site.apply(fan + "1,0,\n", "", Map.of());
+        site.device("b1/lamp", Action.KILL, false);
+        site.pass(60);
+
+        assertThat(site.parts("k")).contains("b1/fan SUPERSEDED", "b1/damper PENDING");
+    }
+
+    @Test
     void aHoldThatIsStillOwedIsNotStranded() {
         String points = LAMP + "b1/button,pressed,event,number,,,\nb1/heater,level,actuator,number,,0,\n";
         String start = """

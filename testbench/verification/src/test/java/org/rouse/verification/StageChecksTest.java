@@ -76,4 +76,48 @@ class StageChecksTest {
 
         plant.judge(isLegal, Check.WHOLE_STAGES, "as if the superseded");
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NORMAL, a/fan,  0,  a/damper, 40000, false",
+        "NORMAL, a/fan,  0,  b/lamp,   40000, false",
+        "NORMAL, b/lamp, 0,  a/tokens, 40000, false",
+        "NORMAL, a/fan,  0,  a/damper, 29000, true",
+        "NORMAL, a/fan,  80, a/damper, 40000, true",
+        "NORMAL, a/fan,  0,  a/tokens, 40000, true",
+        "SAFETY, a/fan,  0,  a/damper, 40000, true"
+    })
+    void theRestOfAStageWaitsWithACounteredCommand(
+            Priority priority, String output, int value, String rest, int acknowledgedMs, boolean isLegal) {
+        superseded(priority, output, value, rest, 28_000, acknowledgedMs, 30_000)
+                .judge(isLegal, Check.THEN_ORDER, "got its part without the superseded one");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NORMAL, 0,  a/damper, 2000,  59000, true",
+        "NORMAL, 0,  a/damper, 2000,  5000,  false",
+        "NORMAL, 0,  a/damper, 55000, 59000, false",
+        "NORMAL, 80, a/damper, 2000,  59000, false",
+        "NORMAL, 0,  a/tokens, 2000,  59000, false",
+        "SAFETY, 0,  a/damper, 2000,  59000, false"
+    })
+    void aSupersededCommandExcusesNoOtherWait(
+            Priority priority, int value, String rest, int supersededMs, int acknowledgedMs, boolean isLegal) {
+        superseded(priority, "a/fan", value, rest, supersededMs, acknowledgedMs, 60_000)
+                .judge(isLegal, Check.THEN_ORDER, rest + " waited long");
+    }
+
+    private static PlantStory superseded(
+            Priority priority, String output, int value, String rest, int atMs, int acknowledgedMs, int restMs) {
+        PlantStory plant = new PlantStory("");
+        Attempt origin = plant.client(
+                1_000, priority, "put a/valve ('v', 1); then; put " + output + " ('v', 80); put " + rest + " ('v', 1)");
+        plant.client(atMs, Priority.SAFETY, "put " + output + " ('v', " + value + ")");
+        plant.aborts(atMs + 100, null, new Attempt.Stage(origin.txn(), 1), "superseded", output);
+        String text = "its part of " + origin.txn() + " was superseded";
+        plant.story.line(new RecordLine.Acknowledged(Story.us(acknowledgedMs), "a", 1, "dropped", output, text, 1));
+        plant.carriesOut(restMs, origin, 1, rest);
+        return plant;
+    }
 }

@@ -298,7 +298,8 @@ public final class StagedParts {
                             parts,
                             index,
                             without(parts.get(index), impossible, "a new version of the site")
-                                    .setWasCountered(parts.get(index).getHasLater()));
+                                    .setWasCountered(parts.get(index).getHasLater()
+                                            || parts.get(index).getIsTied()));
                 }
             }
         }

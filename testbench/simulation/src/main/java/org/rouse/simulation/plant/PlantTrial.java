@@ -54,9 +54,9 @@ public final class PlantTrial {
         });
     }
 
-    /** Amid the faults any request may fail, and nothing rests on it. */
+    /** Acknowledges each alarm {@code dropped}. Amid the faults any request may fail, and nothing rests on it. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private static void acknowledge(SimulatedCampus campus, String building) {
+    public static void acknowledge(SimulatedCampus campus, String building) {
         campus.request(building, ShardRequest.newBuilder().setStatus(true).build())
                 .thenAccept(reply -> reply.getStatus().getAlarmsList().stream()
                         .filter(alarm -> alarm.getKind().equals("dropped"))

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
+import org.rouse.rules.Names;
+import org.rouse.simulation.plant.PlantTrial;
 
 /** A commit opens a valve at 2 s. That is out of reach for a while, so other things can happen before the next stage. */
 class WholeStageTest {
@@ -105,6 +107,57 @@ class WholeStageTest {
         assertThat(stage.play(60).moves(damper))
                 .as("the damper beside a stopped fan")
                 .isEmpty();
+    }
+
+    static List<Arguments> haltedStages() {
+        List<Arguments> all = new ArrayList<>();
+        for (String fan : List.of("a/fan", "b/fan")) {
+            for (String damper : List.of("a/damper", "b/damper")) {
+                for (String victim : List.of("device a/switch", "leader a", "leader b", "coordinators")) {
+                    List.of(5_500, 30_000, 60_100).forEach(atMs -> all.add(Arguments.of(fan, damper, victim, atMs)));
+                }
+            }
+        }
+        return all;
+    }
+
+    @ParameterizedTest
+    @MethodSource("haltedStages")
+    void theRestGoesOnOnceTheAlarmIsAcknowledged(String fan, String damper, String victim, int killedMs) {
+        Played played = plant("normal", "put " + fan + " ('v', 80); put " + damper + " ('v', 100)", 6)
+                .request(4_000, "other", SAFETY, lines("put " + fan + " ('v', 0)"))
+                .fault("at: " + killedMs + "ms, do: kill, target: " + victim + ", for: 3s")
+                .at(60_000, campus -> PlantTrial.acknowledge(campus, Names.building(fan)))
+                .play(90);
+
+        assertThat(followUps(played)).singleElement().satisfies(rest -> assertThat(rest.decidedUs())
+                .isBetween(60_000_000L, 75_000_000L));
+        assertThat(played.moves(damper)).containsExactly(100L);
+        assertThat(played.moves(fan)).doesNotContain(80L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/fan, a/damper", "a/fan, b/damper", "b/fan, a/damper", "b/fan, b/damper"})
+    void theRestOfASafetyStageWaitsForNobody(String fan, String damper) {
+        Stage stage = plant("safety", "put " + fan + " ('v', 80); put " + damper + " ('v', 100)", 50)
+                .request(35_000, "other", SAFETY, lines("put " + fan + " ('v', 0)"));
+        Played played = stage.play(100);
+
+        assertThat(played.moves(fan)).doesNotContain(80L);
+        assertThat(played.moves(damper)).containsExactly(100L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/fan, a/damper", "a/fan, b/damper", "b/fan, a/damper", "b/fan, b/damper"})
+    void anAcknowledgementUndoesNoCommandThatWasGivenMeanwhile(String fan, String damper) {
+        Played played = plant("normal", "put " + fan + " ('v', 80); put " + damper + " ('v', 100)", 6)
+                .request(4_000, "stop", SAFETY, lines("put " + fan + " ('v', 0)"))
+                .request(40_000, "shut", SAFETY, lines("put " + damper + " ('v', 0)"))
+                .at(60_000, campus -> List.of("a", "b").forEach(building -> PlantTrial.acknowledge(campus, building)))
+                .play(90);
+
+        assertThat(played.result("shut").committed()).isTrue();
+        assertThat(followUps(played)).isEmpty();
     }
 
     private static List<Attempt> followUps(Played played) {

@@ -29,8 +29,8 @@ import org.rouse.verification.history.Times;
 
 /**
  * What stands after {@code then} was voted on, and is carried out once, soon after every earlier stage is applied and
- * never before. Only a later commit on the same place supersedes it, only when it may, and that is recorded. Follow-ups are
- * commits like any other, so the other checks judge the rest.
+ * never before. Only a later commit on the same place supersedes it, only when it may, and that is recorded. If that leaves another
+ * value, what depends on it waits for a person. Follow-ups are commits like any other, so the other checks judge the rest.
  */
 final class ThenOrder {
     static final String SUPERSEDED = "superseded";
@@ -41,6 +41,19 @@ final class ThenOrder {
 
     /** A write that a commit made, and the commit and number with which it was first decided. */
     private record Write(Commit commit, RecordedOp op, Commit origin, long decidedUnder) {}
+
+    /** An op after {@code then}, and what became of it. */
+    private record Fate(
+            RecordedOp op,
+            @Nullable Write carried,
+            @Nullable Write superseder) {}
+
+    /** A stage stands still from the commit that countered one of its commands until the alarm is acknowledged. */
+    private record Halt(Write counter, long untilUs) {
+        long fromUs() {
+            return counter.commit.decidedUs();
+        }
+    }
 
     private final History history;
     private final Findings findings;
@@ -101,6 +114,7 @@ final class ThenOrder {
             overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
             long openUs = overUs;
             opened.put(new Attempt.Stage(commit.attempt().txn(), stage), openUs);
+            List<Fate> fates = new ArrayList<>();
             for (RecordedOp op : commit.attempt().ops()) {
                 if (op.stage() == stage && !history.isSent(commit, op)) {
                     Write carried = unclaimed.stream()
@@ -108,8 +122,12 @@ final class ThenOrder {
                             .findFirst()
                             .orElse(null);
                     unclaimed.remove(carried);
-                    overUs = Math.max(overUs, judge(commit, op, carried, openUs));
+                    fates.add(new Fate(op, carried, superseder(op, carried)));
                 }
+            }
+            List<Halt> halts = halts(commit, fates);
+            for (Fate fate : fates) {
+                overUs = Math.max(overUs, judge(commit, fate, openUs, halts));
             }
         }
         unclaimed.forEach(write -> findings.add(
@@ -133,19 +151,45 @@ final class ThenOrder {
                 .reduce(commit.decidedUs(), Math::max);
     }
 
+    /** Those of one stage, in the order in which they began. */
+    private List<Halt> halts(Commit commit, List<Fate> stage) {
+        List<Halt> halts = new ArrayList<>();
+        for (Fate fate : stage) {
+            Write counter = fate.superseder;
+            if (counter != null && isCountered(commit, fate.op, counter) && haltsItsStage(commit, fate.op, stage)) {
+                halts.add(new Halt(counter, acknowledgedUs(commit, counter)));
+            }
+        }
+        halts.sort(comparingLong(Halt::fromUs));
+        return halts;
+    }
+
+    private boolean haltsItsStage(Commit commit, RecordedOp op, List<Fate> stage) {
+        boolean restCommandsADevice = stage.stream()
+                .map(Fate::op)
+                .filter(other -> history.device(other.bag()) != null)
+                .anyMatch(
+                        other -> !other.bag().equals(op.bag()) || !place(other).equals(place(op)));
+        return !isSafety(commit) && (restCommandsADevice || !op.bag().startsWith(commit.home() + "/"));
+    }
+
+    private long acknowledgedUs(Commit commit, Write counter) {
+        return dropped.acknowledgedUs(commit, counter.op.bag(), counter.commit.decidedUs() - history.slackUs());
+    }
+
     /** Returns when the op was over. */
-    private long judge(Commit commit, RecordedOp op, @Nullable Write carried, long openUs) {
+    private long judge(Commit commit, Fate fate, long openUs, List<Halt> halts) {
+        RecordedOp op = fate.op;
+        Write carried = fate.carried;
+        Write superseder = fate.superseder;
         if (history.device(op.bag()) != null
                 && !lockers.contains(List.of(op.bag(), commit.attempt().txn()))) {
             findings.add(op.bag() + " never voted on what was promised to it", commit.attempt());
         }
-        Write superseder = superseder(op, carried);
         if (superseder != null) {
             judgeSuperseded(commit, op, superseder, carried);
             return isCountered(commit, op, superseder)
-                    ? Math.max(
-                            appliedUs(superseder),
-                            dropped.acknowledgedUs(commit, op.bag(), superseder.commit.decidedUs() - history.slackUs()))
+                    ? Math.max(appliedUs(superseder), acknowledgedUs(commit, superseder))
                     : appliedUs(superseder);
         }
         if (carried != null && carried.commit.decidedUs() + history.slackUs() < openUs) {
@@ -154,10 +198,39 @@ final class ThenOrder {
                     commit.attempt(),
                     carried.commit.attempt());
         }
-        if (isLate(commit, op, openUs, carried == null ? history.endUs() : carried.commit.decidedUs())) {
+        if (carried != null) {
+            judgeHalted(commit, carried, halts);
+        }
+        if (isLateBetween(halts, commit, op, openUs, carried == null ? history.endUs() : carried.commit.decidedUs())) {
             findings.add(op.bag() + " waited long after the earlier stages were applied", commit.attempt());
         }
         return carried == null ? Spans.FOREVER_US : appliedUs(carried);
+    }
+
+    private void judgeHalted(Commit commit, Write carried, List<Halt> halts) {
+        for (Halt halt : halts) {
+            if (history.surelyBefore(halt.counter.commit, carried.commit)
+                    && carried.commit.decidedUs() + history.slackUs() < halt.untilUs) {
+                findings.add(
+                        carried.op.bag() + " got its part without the superseded one on " + halt.counter.op.bag()
+                                + ", and nobody had acknowledged that",
+                        commit.attempt(),
+                        halt.counter.commit.attempt(),
+                        carried.commit.attempt());
+            }
+        }
+    }
+
+    /** A halt excuses only the time that it lasts. */
+    private boolean isLateBetween(List<Halt> halts, Commit commit, RecordedOp op, long openUs, long untilUs) {
+        long freeUs = openUs;
+        for (Halt halt : halts) {
+            if (isLate(commit, op, freeUs, Math.min(halt.fromUs(), untilUs))) {
+                return true;
+            }
+            freeUs = Math.max(freeUs, halt.untilUs);
+        }
+        return isLate(commit, op, freeUs, untilUs);
     }
 
     /** Whether the op had its stage's last word on its place, and that got another value. Later stages then wait for a person. */
