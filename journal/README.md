@@ -181,12 +181,15 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An alarm's id was given out again after a restore or a forced recovery](bug-alarm-ids-are-used-again.md)
 - [A fridge that was warm during a gateway's outage raised nothing](bug-alarm-lost-in-gateway-outage.md)
 - [An alarm that named two zones was shown to neither](bug-alarm-naming-two-zones-reaches-neither.md)
+- [The alarm of a rule with alternatives ended while its match lasted](bug-alarm-of-alternatives-ends-at-once.md)
+- [`rouse alarms` exited with 0 while a building was down](bug-alarms-exits-0-without-a-building.md)
 - [The history had no hold's priority, owner or length (fixed)](bug-audit-drops-hold-details.md)
 - [A hole in the audit spreads to new disks](bug-audit-hole-spreads-to-new-disks.md)
 - [The audit lacked some failures of `manual` and `safety` work](bug-audit-lacks-failures.md)
 - [A dead device that came back into service showed `ok`](bug-back-in-service-revives-a-dead-device.md)
 - [`cluster-down` takes seven seconds](bug-cluster-down-takes-seven-seconds.md)
 - [An outage of the coordinators hid an excursion](bug-coordinator-outage-hides-an-excursion.md)
+- [Daily rows of a trend slipped by an hour](bug-daily-trend-slips-after-summer-time.md)
 - [A damaged date in the history hides commits](bug-damaged-history-date-hides-commits.md)
 - [A damaged newest audit file passes for a whole audit](bug-damaged-newest-audit-file-passes-for-whole.md)
 - [The alarm for a dead detector missed a fire that came late](bug-dead-detector-alarm-misses-a-late-fire.md)
@@ -215,6 +218,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A `fault` was reported as cleared when its part became overdue](bug-overdue-alarm-clears-fault.md)
 - [An `overflow` alarm could never be ended](bug-overflow-alarm-never-clears.md)
 - [An alarm that opened again escalated at once](bug-reopened-alarm-escalates-at-once.md)
+- [A bed that called again hid under its acknowledged alarm](bug-returning-bed-hides-under-its-old-alarm.md)
 - [A zone's route got an all-clear when its gateway died](bug-route-gets-all-clear-when-its-gateway-dies.md)
 - [A role on one zone did not see that its building was paused](bug-scope-hides-paused-alarm.md)
 - [A shared gateway's alarm reached one of its two buildings](bug-shared-cell-alarm-misses-a-route.md)
@@ -222,8 +226,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Shelving one alarm silenced all of its rule's](bug-shelving-one-alarm-silences-others.md)
 - [Small files pushed the history out](bug-small-files-push-out-the-history.md)
 - [A fridge that froze hid under its acknowledged "too warm"](bug-too-cold-hides-under-too-warm-alarm.md)
+- [A trend lacked two commands from another building](bug-trend-lacks-far-commands.md)
 - [The trend of a point with many dots is not found](bug-trend-of-a-dotted-point-is-not-found.md)
 - [Trends freeze after a clock is put right](bug-trends-freeze-after-a-clock-is-put-right.md)
+- [Trends were out of order under load](bug-trends-out-of-order-under-load.md)
 - [Trends under a clock that was ahead](bug-trends-under-a-clock-that-was-ahead.md)
 - [A ward got an all-clear when its gateway died](bug-ward-gets-all-clear-when-its-gateway-dies.md)
 - [A webhook took a rerouted alarm for cleared](bug-webhook-clears-a-rerouted-live-alarm.md)
@@ -240,6 +246,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A write at slot 8 overrode slot 3](bug-bacnet-server-lower-slot-beats-higher.md)
 - [A write at slot 16 beat a hold in slot 11](bug-bacnet-server-lowest-slot-beats-a-hold.md)
 - [The BACnet server did not start at a site whose line was down](bug-bacnet-server-never-starts-at-a-site-alone.md)
+- [A BACnet subscriber keeps an old value](bug-bacnet-subscriber-keeps-an-old-value.md)
+- [A BACnet write can commit after an edit has closed its point](bug-bacnet-write-crosses-an-edit.md)
 - [A point took a write just after an edit had closed it](bug-bacnet-write-to-a-point-just-closed.md)
 - [`rouse batteries` listed devices on the mains](bug-batteries-lists-mains.md)
 - [A stream that broke early gave old outcomes as new](bug-broken-first-stream-replays-old-outcomes.md)
@@ -249,6 +257,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A form of the console erased another person's change](bug-console-erases-anothers-change.md)
 - [The console showed a part as the whole](bug-console-partial-as-whole.md)
 - [The console released a newer hold than it showed](bug-console-releases-a-newer-hold.md)
+- [The console's repeat of a shelving could undo a later unshelving](bug-console-repeats-a-shelving.md)
 - [An open alarm read "Acknowledged" or "Gone"](bug-console-says-acknowledged.md)
 - [The console took silence for emptiness, and cut the wrong end off its alarms](bug-console-says-no-cells.md)
 - [The console showed a stopped coordinator's last answer as the present](bug-console-shows-old-as-current.md)
@@ -259,10 +268,12 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A key in the query was changed in silence](bug-key-in-query-is-garbled.md)
 - [A key was refused under the next token](bug-key-is-refused-under-the-next-token.md)
 - [A look-up hides a site that is cut off](bug-key-lookup-hides-a-cut-off-site.md)
+- [A key sent again at `safety` answered with its first try's hold](bug-key-repeated-at-safety.md)
 - [Streams that nobody read filled the heap](bug-large-answers-fill-the-heap.md)
 - [One long name held a node's API for 90 s](bug-long-name-of-marks-freezes-api.md)
 - [Under a locale that the machine lacked, two keys became one](bug-missing-locale-merges-keys.md)
 - [One dead link halved the list of alarms on MQTT](bug-mqtt-alarm-list-halved-after-dead-link.md)
+- [A bridge's backlog hides an excursion](bug-mqtt-backlog-hides-an-excursion.md)
 - [A late backlog passes for fresh](bug-mqtt-backlog-passes-for-fresh.md)
 - [A bridge that started at a site alone published no readings](bug-mqtt-bridge-has-no-readings-at-a-site-alone.md)
 - [A broker that refused for 4 s was left with no alarms, and no word of a lost outcome](bug-mqtt-brief-refusal-empties-the-alarm-list.md)
@@ -276,9 +287,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An order ran 42 s after it was published](bug-mqtt-order-runs-long-after-bridge-went-away.md)
 - [Outcomes were published on a device's topic](bug-mqtt-outcomes-on-a-device-topic.md)
 - [A paused building's readings stayed ok on the broker](bug-mqtt-paused-building-stays-ok.md)
+- [An MQTT reading outlasts a newer message](bug-mqtt-reading-outlasts-a-newer-message.md)
 - [One outcome that was too large for the broker stopped all the rest](bug-mqtt-refused-outcome-stops-all-outcomes.md)
 - [A valve that joined again was never believed](bug-mqtt-rejoined-valve-is-never-believed.md)
 - [A removed device stayed on MQTT as `ok`](bug-mqtt-removed-device-stays-ok.md)
+- [The MQTT bridge left devices `ok` while every coordinator was down](bug-mqtt-stays-ok-without-coordinators.md)
 - [Parts of a URL were accepted and dropped (fixed)](bug-part-of-a-url-is-dropped.md)
 - [Commands took effect and exited with 2](bug-retried-admin-command-reported-failed.md)
 - [Right-to-left text reordered tuples in the console](bug-right-to-left-text-reorders-tuples.md)
@@ -294,6 +307,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The stream repeated outcomes](bug-stream-repeats-after-stale-node.md)
 - [The stream of outcomes stalled behind nginx (fixed)](bug-stream-stalls-behind-nginx.md)
 - [`--wait` called a commit safe to send again](bug-wait-reports-commit-as-unknown.md)
+- [A ward's operator could not acknowledge the ward's alarm in the console](bug-ward-cannot-acknowledge-in-the-console.md)
 - [A stream took 10 s to leave a frozen coordinator](bug-watch-leaves-a-frozen-node-late.md)
 - [The webhook missed an alarm while a post hung](bug-webhook-blind-while-a-post-hangs.md)
 - [`cluster-down` came 3 s later for each silent coordinator](bug-webhook-cluster-down-comes-late.md)
@@ -303,6 +317,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A backlog that was too large for the receiver stopped the webhook for good](bug-webhook-wedged-by-one-large-post.md)
 - [`why` showed the base value under a hold (fixed)](bug-why-shows-base-under-hold.md)
 - [A bridge's cache passed for a report](bug-zigbee-cached-field-passes-for-a-report.md)
+- [The echo of a command to a Zigbee group passes for a report](bug-zigbee-group-echo-passes-for-a-report.md)
 
 ### Backups and recovery
 
@@ -317,6 +332,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Forcing recovery wiped shards that were serving](bug-force-wipes-healthy-shard.md)
 - [A forced catalog gave out old files as those in force](bug-forced-catalog-passes-old-files-as-in-force.md)
 - [After the catalog was forced, the next `apply` swapped two devices](bug-forced-catalog-swaps-devices.md)
+- [A forced recovery loses a tuple from another site](bug-forced-recovery-loses-a-far-tuple.md)
 - [A forced recovery ran a stage twice](bug-forced-recovery-runs-a-stage-twice.md)
 - [A forced shard stayed on an old site](bug-forced-shard-keeps-old-site.md)
 - [A forced shard that restarted at once was not paused](bug-forced-shard-not-paused.md)
@@ -329,12 +345,14 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A log that had lost its end served on](bug-lost-log-goes-unnoticed.md)
 - [A busy campus got no backup](bug-no-backup-on-a-bad-day.md)
 - [A backup of 0.4.0 was refused for an aggregate in a template](bug-old-backup-with-a-template-is-refused.md)
+- [A backup of 0.4.0 was refused for a bar in a label](bug-old-backup-with-bars-is-refused.md)
 - [A node of the lost cluster corrupted the restored one](bug-old-member-wrecks-restored-cluster.md)
 - [After an older backup, rules on `health` still fired at `resume`](bug-older-backup-lacks-health.md)
 - [A coordinator refused the backup that it had just taken](bug-own-backup-refused-as-too-large.md)
 - [The steps of a recovery could not be followed](bug-recovery-steps-cannot-be-followed.md)
 - [A restore that could never succeed overwrote the bags first](bug-refused-restore-leaves-a-building-stuck.md)
 - [After the catalog was forced, `rouse replace` put old files in force](bug-replace-after-forced-catalog-reverts-site.md)
+- [A replay was refused after a restore into a new cluster](bug-replay-is-refused-after-a-restore.md)
 - [A restore that broke off before its first page left buildings that resumed](bug-restore-broken-off-before-first-page-resumes.md)
 - [A restore checks the wrong clock](bug-restore-checks-the-wrong-clock.md)
 - [A restore told each rule on another building's bag that it may have missed a match](bug-restore-doubts-far-rules.md)
@@ -351,7 +369,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A restore gave a timed hold a whole minute](bug-restore-stretches-a-timed-hold.md)
 - [A restore let revoked credentials back in](bug-restore-undoes-revocations.md)
 - [A new excursion hid under a backup's acknowledgement](bug-restored-acknowledgement-hides-a-new-alarm.md)
+- [A repeat on an aggregate was not marked after a restore](bug-restored-aggregate-repeats-unmarked.md)
 - [The restored audit of a returning building is hidden](bug-restored-audit-of-a-returning-building-is-hidden.md)
+- [The catalog's restored audit would expire](bug-restored-catalog-audit-expires.md)
 - [In a new cluster, a key's pending part showed `applied`](bug-restored-key-shows-applied.md)
 - [A restored mark hid a new fire](bug-restored-mark-hides-a-new-fire.md)
 - [Aggregates and loops moved plant on a backup's readings](bug-restored-reading-moves-plant.md)
@@ -393,12 +413,16 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 - [A comfort rule cancelled a safety stage](bug-comfort-supersedes-a-safety-stage.md)
 - [A dropped part could show `applied` again](bug-dropped-part-is-forgotten.md)
+- [An emptied BACnet slot refuses a safety stop](bug-emptied-slot-refuses-a-safety-stop.md)
+- [A long hold outlasted its time after a power cut](bug-end-of-a-hold-waits.md)
 - [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
 - [A brief hold that a power cut had ended stayed listed](bug-ended-brief-hold-stays-listed-and-blocks.md)
 - [A hold that had ended came back](bug-ended-hold-returns.md)
 - [A queued event opened the gas after a safety rule took the one before it](bug-event-behind-a-taken-one-undoes-safety.md)
 - [A client at another site changed a setting with no reason](bug-far-put-bypasses-a-settings-guard.md)
 - [A `safety` put from another site waits at a full building](bug-far-safety-put-waits-at-a-full-building.md)
+- [A `safety` rule in another building saw fewer of an aggregate's values](bug-far-safety-reader-gets-a-paced-aggregate.md)
+- [A rule's out-of-range order to a setting at another site committed, and was ignored](bug-far-setting-ignores-a-rule.md)
 - [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
 - [A held stage went on in other bags](bug-held-stage-goes-on-in-other-bags.md)
 - [A held stage split when a device refused](bug-held-stage-splits-when-a-device-refuses.md)
@@ -406,14 +430,18 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
+- [A boot that was logged late took a live brief hold off the lists](bug-late-boot-unlists-a-hold.md)
 - [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
 - [A returned token opened the gas, if the reading beside it had come late](bug-late-reading-and-returned-token.md)
 - [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A later stage waited for a spent device's lost acknowledgement](bug-later-stage-waits-long.md)
+- [A valve under local control passed an interlock](bug-local-valve-passes-an-interlock.md)
 - [A loop committed the first of two puts to a fan](bug-loop-commits-a-replaced-line.md)
+- [A loop moved its outputs after its sensor had failed](bug-loop-moves-on-a-failed-sensor.md)
 - [A loop opened a damper after a `safety` put had stopped its fan](bug-loop-opens-damper-after-safety-put.md)
 - [A loop opened a damper while its fan was stopped at the panel](bug-loop-opens-damper-while-fan-is-overridden.md)
 - [A loop opened a damper after a hold had stopped its fan](bug-loop-opens-damper-with-fan-off.md)
+- [A loop ran on the last aggregate of a building that was down](bug-loop-runs-on-a-lost-buildings-aggregate.md)
 - [A momentary command was given again](bug-momentary-command-is-given-again.md)
 - [A wiped bolt never moved, and the next stage said locked](bug-momentary-dropped.md)
 - [A new loop ran twice in a period](bug-new-loop-runs-twice-in-a-period.md)
@@ -434,6 +462,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A transaction read a setting's old value after its change had committed](bug-setpoint-reads-stale-after-its-change.md)
 - [A later stage was superseded while it still kept its point](bug-stage-is-superseded-too-soon.md)
 - [A stage ran before the put at another site above it](bug-stage-runs-before-its-far-put.md)
+- [The rest of a stage went ahead without its superseded command](bug-superseded-command-leaves-its-stage.md)
 - [A superseded firing was also recorded as missed](bug-superseded-firing-is-also-missed.md)
 - [A waiting command that gave way showed applied](bug-superseded-shows-applied.md)
 - [Superseded tuples seemed forgotten](bug-superseded-tuples-seem-forgotten.md)
@@ -450,12 +479,15 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A chained firing committed ahead of its match](bug-chained-firing-commits-in-next-match.md)
 - [A failover made a gas alarm pass for a repeated minute](bug-clock-rule-forgotten-at-failover.md)
 - [A small setback brought the night back for the day](bug-clock-set-back-night-all-day.md)
+- [A code that an `if` tests hid under another's alarm](bug-code-tested-by-if-hides-under-another.md)
 - [A commit over two buildings hid the end that came before it](bug-commit-over-two-buildings-hides-a-new-match.md)
+- [A zone's number that is compared by size hides under another's alarm](bug-compared-number-hides-under-another.md)
 - [A cut-off leader gives stale records as whole](bug-cut-off-leader-gives-stale-records-as-whole.md)
 - [A node that had just been cut off denied a new token](bug-cut-off-node-denies-a-new-token.md)
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
+- [An edit made a match of late readings](bug-edit-makes-a-match-of-late-readings.md)
 - [A rule on an event and a second line missed a match in silence](bug-event-with-a-second-line-is-missed-in-silence.md)
 - [An expired badge opened its door after a power cut](bug-expired-badge-opens-door-after-power-cut.md)
 - [An expired badge opened a latch](bug-expired-event-acts.md)
@@ -465,30 +497,44 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Another building's event expired with no record](bug-far-event-expires-unrecorded.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
 - [A device's first join can raise a false "may have missed"](bug-first-join-raises-a-false-doubt.md)
+- [A fraction is written as a state](bug-fraction-is-written-as-a-state.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
 - [A full disk deletes records before their time](bug-full-disk-deletes-records.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
 - [A rule keeps ending with `budget` long after the last fault](bug-held-back.md)
+- [A hung disk leaves a restarted controller's slots empty](bug-hung-disk-leaves-slots-empty.md)
 - [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
 - [An end from before a firing made its match fire twice](bug-late-clear-fires-a-match-twice.md)
 - [A late end split a match ahead of the rest of its backlog](bug-late-end-splits-a-match-ahead-of-its-backlog.md)
 - [A flicker that is heard late loses a `when for` match](bug-late-flicker-loses-a-when-for-match.md)
 - [One match fires twice when it passes to a detector that is heard late](bug-late-handover-splits-a-match.md)
 - [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
+- [A device with a lost cluster's later epoch stayed deaf for good](bug-later-epoch-locks-a-device-out.md)
+- [Tokens that were lent in turn kept a `when for` from firing](bug-lent-token-restarts-a-timer.md)
 - [A line that many tuples fit goes by the order of arrival](bug-many-tuples-go-by-arrival.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
+- [A new request beside a reading counts as a returned token](bug-new-request-is-superseded.md)
 - [A tuple inherited another's `when for` timer](bug-next-tuple-inherits-a-when-for-timer.md)
 - [A room that is known by a number hides under another's alarm (open)](bug-numbered-room-hides-under-another.md)
+- [Used credentials passed for new once the data folders were emptied](bug-old-credentials-pass-for-new.md)
 - [An older exception outranked a newer one in the files](bug-older-schedule-exception-wins.md)
+- [A match that lost its token unseen could still undo a safety put](bug-older-work-passes-for-new.md)
 - [One late press was recorded as missed twice](bug-one-late-event-is-missed-twice.md)
 - [One late match was recorded as missed twice](bug-one-late-match-is-missed-twice.md)
 - [One line's reading met another line that had found nothing](bug-one-line-stands-in-for-another.md)
+- [After an outage, an older safety put in another building ends a waiting match](bug-outage-supersedes-a-newer-match.md)
 - [A pause swallowed safety matches](bug-pause-loses-safety-matches.md)
+- [A paused building fed its readings without their dates](bug-paused-building-feeds-undated-readings.md)
+- [An event was superseded for waiting behind an older one](bug-queued-event-is-superseded.md)
+- [The transport's queues together could exceed the heap](bug-queues-add-up-beyond-the-heap.md)
 - [Some rare histories of a room got a wrong record](bug-rare-histories-get-a-wrong-record.md)
 - [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
 - [A device that joins again drops its events](bug-rejoin-drops-events.md)
+- [A repeated `token create` brought back a revoked token](bug-repeated-token-create-undoes-a-revoke.md)
+- [Large answers to small transactions filled the heap](bug-repeats-of-a-large-answer-fill-the-heap.md)
 - [A reset left a schedule's exceptions](bug-reset-keeps-exceptions.md)
+- [A pump that had restarted was started against its closed valve](bug-restarted-pump-runs-against-its-valve.md)
 - [A restless sensor loses readings](bug-restless-sensor-loses-readings.md)
 - [A match that a silence hid was missed with no record or alarm](bug-rooms-silent-miss.md)
 - [Three seeds of one room had a wrong record, or seemed to](bug-rooms-wrong-record.md)
@@ -497,13 +543,17 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A second match on a paused building's sensor never fired in another building](bug-second-match-in-a-far-pause-never-fires.md)
 - [A match that ended and began again in a pause never fired](bug-second-match-in-a-pause-never-fires.md)
 - [A late press that was served was also recorded as missed](bug-served-press-is-also-missed.md)
+- [`rouse set` could not safely be run again](bug-set-prints-no-key.md)
 - [A shared counter kept a `when for` rule from ever firing](bug-shared-counter-starves-a-when-for.md)
 - [A detector whose end was heard late hid the next fire](bug-short-outage-hides-the-next-fire.md)
 - [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
+- [A sign-out reported success while its session worked at a site](bug-sign-out-hides-a-cut-off-site.md)
+- [Records queued without bound for a slow disk](bug-slow-disk-queues-records.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
 - [A rule's first firing is marked as a possible repeat](bug-superseded-match-passes-for-a-firing.md)
 - [A rule with `then` falls behind its events](bug-then-falls-behind.md)
+- [A third alternative made a timer run out early](bug-third-alternative-shortens-a-timer.md)
 - [A timed match around a pause can end with no record](bug-timed-match-around-a-pause-has-no-record.md)
 - [Timers counted time that nobody saw](bug-timer-counts-blind-time.md)
 - [A timer started again at a break that never was](bug-timer-restarts-at-a-break-that-never-was.md)
@@ -518,6 +568,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A vote on a skipped reading counted for an older one](bug-vote-on-a-skipped-reading.md)
 - [The wait after a late end lost a brief fire](bug-wait-after-a-late-end-loses-a-brief-fire.md)
 - [An event that waited in its bag hid another's missed match](bug-waiting-event-hides-a-missed-one.md)
+- [`rouse watch --count` exited with 0 after a gap](bug-watch-exits-0-after-a-gap.md)
 - [A `when for` whose timer ran across a blackout was missed in silence](bug-when-for-across-a-blackout-is-missed-in-silence.md)
 - [A `when for` counted time in which its sensor recorded nothing](bug-when-for-counts-unrecorded-time.md)
 - [A timer ran through a break that was heard late](bug-when-for-fires-early-after-a-short-outage.md)
@@ -525,6 +576,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A `when for` that passed from one detector to the next was missed in silence](bug-when-for-over-two-detectors-is-missed-in-silence.md)
 - [A `when for` with a second line missed a match in silence](bug-when-for-with-a-second-line-is-missed-in-silence.md)
 - [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
+- [A wiped sensor's first reading passes for a new match](bug-wiped-sensor-renews-a-match.md)
 - [A restart with a wrong date ended a disable](bug-wrong-date-ends-a-disable.md)
 
 ### Modbus and BACnet
@@ -589,12 +641,14 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A gateway on an old copy of its folder forgot a hold](bug-old-gateway-folder-lifts-safety-hold.md)
 - [A gateway wrote to equipment that had been taken from it (mended as far as Modbus allows)](bug-old-gateway-writes-after-a-forced-move.md)
 - [A renamed drive is written its initial values](bug-rename-writes-initial.md)
+- [A resume starts a fan that was stopped at its panel](bug-resume-restarts-a-stopped-fan.md)
 - [After coordinators came back on old disks, a gateway took its own write for an override](bug-resume-takes-own-write-for-override.md)
 - [On a slow disk, edited equipment never came back](bug-slow-gateway-disk-locks-out-edited-equipment.md)
 - [A computed value locked a fan out](bug-small-rounding-locks-equipment-out.md)
 - [An override that nobody saw was written over](bug-unseen-override-is-written-over.md)
 - [A gateway with wired equipment kept its cell when its radio died](bug-wired-cell-keeps-a-dead-radio.md)
 - [Wired sensors used up their cell's ration of samples](bug-wired-samples-starve-a-cell.md)
+- [An uptime that runs over passes for a restart](bug-wrapped-uptime-restarts-a-stopped-fan.md)
 
 ### The radio and devices
 
@@ -626,6 +680,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A node with a hung disk hid a new building](bug-hung-disk-node-hides-a-new-building.md)
 - [A late message made a node deaf to a peer](bug-late-message-deafens-node.md)
 - [A grown cluster was founded anew, empty](bug-lone-founder-wiped.md)
+- [A site's only coordinator ran a building that had moved away](bug-lone-site-trusts-an-old-disk.md)
 - [A new building was placed on two dead coordinators](bug-new-building-founded-on-two-dead-nodes.md)
 - [A new building waited for a founder whose disk hung](bug-new-shard-waits-for-a-hung-founder.md)
 - [Four new coordinators founded a cluster while the lone one that they were to join was stopped](bug-newcomers-found-over-a-lone-node.md)
@@ -634,6 +689,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Two coordinators that were removed together never learnt it](bug-nodes-removed-together-are-never-told.md)
 - [An old disk at a site led alone, and overwrote the others](bug-old-disk-at-a-site-undoes-commits.md)
 - [An old disk split a grown cluster, and a wiped node never rejoined](bug-old-disk-serves-alone.md)
+- [A pause after old disks repeated a stage](bug-old-disks-repeat-a-stage.md)
 - [One error stopped every leader in turn](bug-one-error-stops-every-leader.md)
 - [One room holds a majority](bug-one-room-holds-a-majority.md)
 - [An overloaded leader did less (partly open)](bug-overloaded-leader-does-less.md)
@@ -691,6 +747,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An edit lifted a seven-day lock-out without a word](bug-apply-lifts-timed-safety-hold.md)
 - [`apply --building` moved another building's plant](bug-apply-to-one-building-moves-the-others.md)
 - [A borrowed unit ran at its old room's speed](bug-borrowed-unit-drops-hold.md)
+- [A Brick import gave two air handlers one label](bug-brick-labels-confuse-things-of-one-name.md)
 - [`where` skipped a box that two air handlers feed](bug-brick-where-skips-a-box-with-two-feeders.md)
 - [A disable was lost if it came while its zone was being renamed](bug-disable-during-a-rename-is-lost.md)
 - [A disabled rule fired after an edit](bug-disable-lost-when-home-moves.md)
@@ -710,7 +767,12 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`rouse plan` failed on a large site](bug-plan-fails-on-a-large-site.md)
 - [`plan` judged rules on the clock by the old time zone](bug-plan-goes-by-the-old-time-zone.md)
 - [`plan` hid the firings that follow an upgrade](bug-plan-hides-firings-after-an-upgrade.md)
+- [`plan` left a sensor that returns to service out of its aggregate](bug-plan-leaves-a-returning-sensor-out-of-an-aggregate.md)
+- [`plan` listed a firing for an unchanged `let`](bug-plan-lists-a-firing-for-an-unchanged-let.md)
+- [`plan` listed firings for a renamed room that kept its matches](bug-plan-misjudges-a-renamed-room.md)
 - [`plan` named the wrong rules on `health`](bug-plan-misjudges-health-rules.md)
+- [`plan` missed a waiting rule that the edit frees](bug-plan-misses-a-rule-that-an-edit-frees.md)
+- [`plan` and `replay` missed a schedule that a new time zone moves](bug-plan-misses-a-schedule-in-a-new-zone.md)
 - [plan did not list a firing that followed a rename](bug-plan-omits-firing-after-rename.md)
 - [A point was removed under a prepared branch](bug-point-removed-under-a-promise.md)
 - [A late join of an earlier life shut a device out](bug-refitted-device-stays-refused.md)
@@ -728,11 +790,19 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A renamed building's history and alarms vanished](bug-renamed-building-loses-history.md)
 - [A unit that was put back under another name lost its last command](bug-renamed-device-put-back-loses-its-command.md)
 - [A disabled rule with a `hold` fired when it was renamed](bug-renamed-hold-rule-escapes-disable.md)
+- [Renaming a room ended an alarm whose cause lasted](bug-renamed-room-ends-a-live-alarm.md)
+- [Renaming a room lost a put that waited for its bag](bug-renamed-room-loses-a-waiting-put.md)
+- [A rule that was renamed with its room's bags fired again](bug-renamed-rule-fires-again.md)
 - [A disabled template that was renamed did not cover its new rules](bug-renamed-template-gains-enabled-rules.md)
 - [`replace` disarmed a safety rule unasked](bug-replace-disarms-a-safety-rule-unasked.md)
+- [During an upgrade, `replace` disarmed a safety rule unasked](bug-replace-disarms-during-an-upgrade.md)
 - [A replay lost the readings of a renamed sensor](bug-replay-loses-a-renamed-sensor.md)
+- [`replay` missed what a rule stores, and when an alarm comes](bug-replay-misses-what-a-rule-stores.md)
 - [A replay left out commands to store bags](bug-replay-omits-commands-to-store-bags.md)
+- [A replay left out commands from before a rename](bug-replay-omits-commands-under-former-names.md)
+- [A replay left out readings from before a rename](bug-replay-omits-in-silence.md)
 - [A replay split a person's transaction](bug-replay-splits-a-persons-transaction.md)
+- [`replay` took a renamed probe's limit alarm for another](bug-replay-takes-a-renamed-limit-for-another.md)
 - [Rolling back a first `hardware_id` named a unit that does not exist](bug-rollback-of-an-id-names-no-unit.md)
 - [Rolling back a rename let a replaced unit back in](bug-rollback-of-rename-readmits-old-unit.md)
 - [A disabled rule fired when it was renamed with its devices](bug-rule-renamed-with-its-room-escapes-disable.md)
