@@ -20,3 +20,4 @@ The count of a far commit is logged with [its date](bug-match-handed-between-bui
 **Cost.** Three flags in messages between shards, and the count in the log of a far commit within a cascade. An older leader sets none, so its counts are distrusted as before.
 
 **Tests.** `LoopFailoverTest`: the cases of a cascade that "is not counted with the next" guard the fixes, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess.
+Its expected failure has a rule of another building start the second cascade, with no fault but the change of leader.

@@ -12,7 +12,7 @@
 Dropping the doubt wherever the other line was unobserved would not be safe: it would hide a real miss after a power cut of both devices.
 
 Seeds 61400947 and 10114277 had this cause. In the second, an actuator seemed to show its initial value before it had joined.
-The doubt of 61400612 is true, and [its check is wrong](bug-rooms-wrong-record.md).
+The doubt of 61400612 is true, and [its check was wrong](bug-rooms-wrong-record.md).
 
 **Cost.** One flag in the log, at cluster version 5.
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BuildingPlan;
 
 class LoopFailoverTest {
@@ -85,6 +86,29 @@ class LoopFailoverTest {
     @Test
     void aFinishedCascadeWhoseRuleReadsAnotherBuildingIsNotCountedWithTheNextLeadersFirst() {
         assertCountedApart("; rd b/tokens (_)");
+    }
+
+    @Test
+    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
+    void aCascadeThatAnotherBuildingsRuleStartsIsNotCountedWithTheLastLeadersLast() {
+        assertThat(turnsOfTwoCascades(false)).isEqualTo(40);
+        assertThat(turnsOfTwoCascades(true)).as("the turns of both").isEqualTo(40);
+    }
+
+    private static long turnsOfTwoCascades(boolean failsOver) {
+        TestCampus campus = new TestCampus(
+                "rule r; when; get b/store (?n < 20); do; put b/store (?n + 1); end",
+                "rule s; when; rd a/tokens (_); rd b/tokens (7, 7); do; put a/store (1); put b/store (0); end");
+        campus.submit("put b/store (0)");
+        campus.pass(500);
+        assertThat(turns(campus)).isEqualTo(20);
+        if (failsOver) {
+            campus.log("b").electAnother();
+        }
+        campus.pass(1_100);
+        campus.submit("put b/tokens (7, 7)");
+        campus.pass(4_000);
+        return turns(campus);
     }
 
     /** A feed that is sent again has no count, so the rule has to keep its own until its copy shows the commit. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -172,13 +173,38 @@ class SeededTrendsTest {
                 .containsAll(late);
     }
 
+    @Test
+    @KnownBug(name = "restless-sensor-loses-readings", failsWith = "the trend once the allowance is spent")
+    void aSensorThatChangesThirtyTimesASecondLosesNoReading(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        long earlyUs = shop.clock.wallUs();
+        List<Value> early = flutter(shop, 500, 50, 33);
+        flutter(shop, 0, 500, 33);
+        assertThat(readings(shop, earlyUs)).containsAll(early);
+        for (int round = 0; round < 80; round++) {
+            flutter(shop, 0, 500, 33);
+        }
+
+        long lateUs = shop.clock.wallUs();
+        List<Value> late = flutter(shop, 600, 50, 33);
+        shop.pass(120);
+
+        assertThat(readings(shop, lateUs))
+                .as("the trend once the allowance is spent")
+                .containsAll(late);
+    }
+
     private static List<Value> flutter(Workshop shop, int first, int count) {
+        return flutter(shop, first, count, 200);
+    }
+
+    private static List<Value> flutter(Workshop shop, int first, int count, int everyMs) {
         List<Value> values = LongStream.range(first, first + count)
                 .<Value>mapToObj(Value::of)
                 .toList();
         for (Value value : values) {
             shop.campus.cell("b1/gw").devices().stimulate(new Stimulus(1, 0, "b1/co2", "ppm", value, List.of()));
-            shop.passMs(200);
+            shop.passMs(everyMs);
         }
         return values;
     }

@@ -38,6 +38,23 @@ class RoomTruthTest {
     }
 
     @Test
+    void aBreakThatAJammedDetectorFilledMayBeDoubtedOnlyUntilThatIsHeardAndNoLongerThanAnyOther() {
+        breakFilledUnheard(61, 30.2).mayRepeat(30.3, ONE, ONE, TWO).isLegal();
+        breakFilledUnheard(25, 30.2).mayRepeat(30.3, ONE, ONE, TWO).breaks(HONEST_DOUBT, "names a/one");
+        breakFilledUnheard(61, 40).mayRepeat(40.1, ONE, ONE, TWO).breaks(HONEST_DOUBT, "names a/one");
+    }
+
+    private static WardRecord breakFilledUnheard(double heardS, double againS) {
+        return new WardRecord("priority safety; when; " + EITHER)
+                .shows(10, ONE, 1)
+                .commits(10.1, ONE)
+                .jam(15, heardS - 1, TWO)
+                .shows(20, TWO, 1, heardS)
+                .shows(30, ONE, 0)
+                .shows(againS, ONE, 1);
+    }
+
+    @Test
     void anotherRuleMayDoubtABreakOnlyUntilItsAlternativesHaveHadAWindow() {
         WardRecord quick = new WardRecord("when; " + EITHER).shows(10, ONE, 1).commits(10.1, ONE);
         quick.shows(30, ONE, 0).shows(34, ONE, 1).mayRepeat(34.1, ONE, TWO).isLegal();

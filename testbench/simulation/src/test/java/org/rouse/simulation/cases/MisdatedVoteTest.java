@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.verification.checks.Votes;
@@ -26,8 +27,16 @@ class MisdatedVoteTest {
         assertThat(untoldAgesMs(folder, 2)).as("the age that went untold").allMatch(untoldMs -> untoldMs < ROUNDING_MS);
     }
 
+    @Test
+    @KnownBug(name = "vote-age-told-too-low", failsWith = "the age that went untold")
+    void aStaleVoteIsReportedWithItsWholeAgeThoughTheDatesWentAheadInAnEarlierOutage(@TempDir Path folder) {
+        assertThat(untoldAgesMs(folder, 2, "at: 500ms, do: kill, target: coordinators, for: 499ms"))
+                .as("the age that went untold")
+                .allMatch(untoldMs -> untoldMs < ROUNDING_MS);
+    }
+
     /** The power goes at each moment of the firing in turn, so that one of them falls between the proposal and the commit. */
-    private static List<Long> untoldAgesMs(Path folder, long aheadS) {
+    private static List<Long> untoldAgesMs(Path folder, long aheadS, String... earlierFaults) {
         List<Long> untoldMs = new ArrayList<>();
         for (int atMs = 6_000; atMs < 6_400 && untoldMs.isEmpty(); atMs += 20) {
             Stage stage = new Stage(folder)
@@ -38,6 +47,7 @@ class MisdatedVoteTest {
                     .sample(6_000, "a/smoke", 1, "")
                     .sample(6_500, "a/smoke", 0, "")
                     .fault("at: " + atMs + "ms, do: kill, target: coordinators, for: 6s");
+            List.of(earlierFaults).forEach(stage::fault);
             moveDates(stage, 1_000, aheadS);
             moveDates(stage, 9_000, -aheadS);
             Played played = stage.playUnjudged(20);

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.Priority;
 import org.rouse.verification.Verifier;
 
-/** Runs in which a rule does what the manual says, and a check objects all the same. Each test first asserts what the rule did. */
+/** Runs in which a rule does what the manual says, and which a check can easily misjudge. Each test first asserts what the rule did. */
 class MisjudgedRecordsTest {
     private final Stage stage;
 
@@ -36,7 +35,6 @@ class MisjudgedRecordsTest {
     }
 
     @Test
-    @KnownBug(name = "rooms-wrong-record", failsWith = "names a/x as unheard")
     void aSensorThatHasYetToAnswerAfterABreakMayBeNamedThoughAnotherFilledTheBreak() {
         Played played = stage.device("a/y", "sensor", "0")
                 .device("a/z", "sensor", "0")
@@ -75,7 +73,6 @@ class MisjudgedRecordsTest {
     }
 
     @Test
-    @KnownBug(name = "rooms-wrong-record", failsWith = "no-false-miss")
     void theMatchesInReadingsThatALockedSensorReportedAndNeverPublishedAreTrueMisses() {
         stage.deadband(0)
                 .actuators("a/fan", "a/gate")

@@ -27,11 +27,15 @@ class OpenSeedsTest {
         assertAllHold(seed -> Soak.run(seed, null), 61_400_947, 10_101_802, 10_102_133, 10_114_277);
     }
 
-    /** The doubt is true, but the check knows of a first join only where it can work out the rule's matches. */
+    /** A commit ends the match before the join, and a later one reaches the same bag only after long faults. */
     @Test
-    @KnownBug(name = "rooms-wrong-record", failsWith = "names b1/d2 as unheard")
     void aTrueDoubtAtAFirstJoinPassesItsCheck() {
         assertAllHold(seed -> Soak.run(seed, null), 61_400_612);
+    }
+
+    @Test
+    void aTimerOnReadingsThatWereKeptThroughAPausePassesItsCheck() {
+        assertAllHold(seed -> Soak.runRoom(seed, null), 10_200_513);
     }
 
     @Test

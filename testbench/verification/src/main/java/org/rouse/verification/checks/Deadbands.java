@@ -53,7 +53,8 @@ final class Deadbands {
             DeviceLine after = publishes.get(next);
             if (!restoredBetween(device, before, after)
                     && !device.broken().touches(history.takenUs(before), after.atUs())
-                    && areClose(before, after, deadband)) {
+                    && areClose(before, after, deadband)
+                    && !leftBetween(device, before, after, deadband)) {
                 findings.add(device.name() + " published a change within its deadband", before, after);
             }
         }
@@ -68,6 +69,15 @@ final class Deadbands {
                 findings.add(device.name() + " never published a change beyond its deadband", shown, sample);
             }
         }
+    }
+
+    /** A reading beyond the deadband lay between the two. It was numbered and reported, but had no room behind a lock. */
+    private static boolean leftBetween(DeviceHistory device, DeviceLine before, DeviceLine after, BigDecimal deadband) {
+        return device.unpublishedBetween(before.id(), after.id()) > 0
+                && device.samples(DeviceHistory.point(after.tuple())).stream()
+                        .anyMatch(sample -> sample.row() > before.row()
+                                && sample.row() < after.row()
+                                && !areClose(sample, after, deadband));
     }
 
     /** A device that has lost its flash publishes the room's reading afresh. */

@@ -133,7 +133,9 @@ final class HonestDoubt {
             return false;
         }
         long joinedUs = device.restores().get(0).atUs();
-        return matches.realWithout(attempt.doubt().unheard()).possible().stream()
+        List<String> unheard = attempt.doubt().unheard();
+        return Stream.of(matches.realWithout(unheard), matches.unblurredWithout(unheard))
+                .flatMap(timeline -> timeline.possible().stream())
                 .anyMatch(stretch -> stretch.earliestEndUs() <= joinedUs && wasJustEndedByACommit(stretch, attempt));
     }
 
@@ -194,7 +196,7 @@ final class HonestDoubt {
                         .touches(sinceUs, untilUs);
     }
 
-    /** A rule that matches again just after a break does not wait to hear whether another alternative filled it. */
+    /** A rule that matches again just after a break does not wait to hear whether another alternative filled it, as an unheard one may have. */
     private boolean isStillAsked(Rule rule, @Nullable Matches matches, Attempt attempt, String bag) {
         if (!attempt.committed() || !Alternatives.occurIn(rule.when())) {
             return false;
@@ -206,7 +208,11 @@ final class HonestDoubt {
         long askingUs = ANSWERS_WITHIN_US
                 + (inWindow ? Times.micros(requireNonNull(device).spec().wakePeriod()) : 0);
         return matches == null
-                || matches.witnessed(null).after(previousUs(rule, attempt), attempt.decidedUs()).stream()
+                || Stream.of(
+                                matches.witnessed(null),
+                                matches.toldBy(
+                                        attempt.decidedUs(), attempt.doubt().unheard()))
+                        .flatMap(timeline -> timeline.after(previousUs(rule, attempt), attempt.decidedUs()).stream())
                         .anyMatch(moment -> moment.truth() != Truth.TRUE
                                 && Math.max(moment.atUs(), moment.knownUs()) + askingUs
                                         >= attempt.decidedUs() - Times.micros(rule.dwell()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
@@ -199,6 +200,28 @@ final class MatchTiming {
         while (at > 0 && pattern.fits(requireNonNull(publishes.get(at - 1).tuple()))) {
             at--;
         }
-        return publishes.get(at);
+        return originOf(device, publishes.subList(at, publishes.size()));
+    }
+
+    /**
+     * The first of these publishes, or its sample. A device that joins again after a pause publishes what it has kept once more, in order and
+     * without rows. Each of those is taken for the latest sample that it can be.
+     */
+    private static DeviceLine originOf(DeviceHistory device, List<DeviceLine> publishes) {
+        DeviceLine first = publishes.get(0);
+        if (device.restores().stream().skip(1).noneMatch(restore -> restore.atUs() == first.atUs())) {
+            return first;
+        }
+        List<DeviceLine> kept = publishes.stream()
+                .takeWhile(line -> line.atUs() == first.atUs() && line.row() == 0)
+                .toList();
+        List<DeviceLine> samples = device.samples(DeviceHistory.point(first.tuple()));
+        int left = kept.size();
+        for (int at = DeviceHistory.countUpTo(samples, first.atUs()) - 1; at >= 0 && left > 0; at--) {
+            if (Objects.equals(samples.get(at).tuple(), kept.get(left - 1).tuple()) && --left == 0) {
+                return samples.get(at);
+            }
+        }
+        return first;
     }
 }

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -152,6 +154,15 @@ public final class DeviceHistory {
     /** Whether it ever lost its power or its flash. */
     public boolean interrupted() {
         return interrupted;
+    }
+
+    /** How many samples it numbered between these two and never published, as when it had no room for them behind a lock. */
+    public long unpublishedBetween(long earlierId, long laterId) {
+        return DeviceTupleIds.incarnation(earlierId) != DeviceTupleIds.incarnation(laterId)
+                ? 0
+                : LongStream.range(laterId + 1, earlierId)
+                        .filter(id -> published(id) == null)
+                        .count();
     }
 
     void index(long slackUs) {

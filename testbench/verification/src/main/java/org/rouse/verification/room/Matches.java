@@ -55,6 +55,13 @@ public final class Matches {
         return timeline(waiting, source -> witnessed.computeIfAbsent(source, any -> room.witnessed(source, dated)));
     }
 
+    /** The witnessed one as a shard had it at this time, when these bags had yet to tell the rest. */
+    public RoomTimeline toldBy(long atUs, Collection<String> late) {
+        return timeline(null, source -> room.witnessed(source, dated).stream()
+                .filter(step -> step.loggedUs() <= atUs || !late.contains(source.bag()))
+                .toList());
+    }
+
     /** The witnessed one, in which a device is also unknown while it cannot take part in a firing, and for so long after. */
     public RoomTimeline heard(long recoveryUs) {
         return timeline(null, source -> {
@@ -75,6 +82,15 @@ public final class Matches {
                 source -> bags.contains(source.bag())
                         ? List.of(Step.first(null))
                         : real.computeIfAbsent(source, room::real));
+    }
+
+    /** The same by the steps' own times. A commit that a fault kept from its bag's shard for long then blurs no earlier one. */
+    public RoomTimeline unblurredWithout(Collection<String> bags) {
+        return timeline(
+                null,
+                source -> bags.contains(source.bag())
+                        ? List.of(Step.first(null))
+                        : room.real(source).stream().map(Step::unblurred).toList());
     }
 
     private static List<Step> hide(List<Step> steps, Spans hidden) {

@@ -36,6 +36,8 @@ final class RoomReadings {
     /** By {@code sample} line. One that was never published is missing. */
     private final IdentityHashMap<DeviceLine, Long> loggedUs = new IdentityHashMap<>();
 
+    private final IdentityHashMap<DeviceLine, Long> idOfSample = new IdentityHashMap<>();
+
     /** {@code shownUs} tells when a {@code publish} line became readable, or gives {@link Spans#FOREVER_US}. */
     RoomReadings(History history, DeviceHistory device, ToLongFunction<DeviceLine> shownUs) {
         this.history = history;
@@ -49,6 +51,7 @@ final class RoomReadings {
                 samples.put(mark, line);
             } else if (line.event() == DeviceLine.Event.PUBLISH && samples.containsKey(mark)) {
                 sampleOf.put(line, samples.get(mark));
+                idOfSample.putIfAbsent(samples.get(mark), line.id());
                 published.add(line);
             } else if (line.event() == DeviceLine.Event.RESTORE) {
                 date(published, sampleOf, shownUs, handedOverUs(line, shownUs));
@@ -88,7 +91,7 @@ final class RoomReadings {
     private List<Step> steps(Point point, boolean onlyLogged, boolean dated) {
         List<Step> steps = new ArrayList<>(List.of(Step.first(null)));
         Set<DeviceLine> heldBack =
-                point.deadband() == null ? Set.of() : heldBackForGood(point.name(), point.deadband());
+                point.deadband() == null ? Set.of() : heldBackForGood(point.name(), point.deadband(), !onlyLogged);
         for (DeviceLine line : device.lines()) {
             if (line.event() == DeviceLine.Event.OFF || line.event() == DeviceLine.Event.WIPE) {
                 steps.add(new Step(line.atUs(), null, device.name(), 0, Spans.FOREVER_US, line));
@@ -107,12 +110,17 @@ final class RoomReadings {
         return steps;
     }
 
-    /** The readings behind a lock that the device lost, or kept to the end. It sends them all the same, so only the deadband tells which they are. */
-    private Set<DeviceLine> heldBackForGood(String point, BigDecimal deadband) {
+    /**
+     * The readings behind a lock that the device lost, or kept to the end. It sends them all the same, so only the deadband tells which they are.
+     *
+     * @param withDisplaced whether to add those for which it had no room behind the lock. Each has left a number that was never published
+     */
+    private Set<DeviceLine> heldBackForGood(String point, BigDecimal deadband, boolean withDisplaced) {
         Set<DeviceLine> heldBack = new HashSet<>();
         Set<Long> locks = new HashSet<>();
         List<DeviceLine> waiting = new ArrayList<>();
         Value reading = null;
+        long lastId = 0;
         for (DeviceLine line : device.lines()) {
             switch (line.event()) {
                 case LOCK, OFFER -> locks.add(line.number());
@@ -130,6 +138,13 @@ final class RoomReadings {
                     if (device.isBroken(line)) {
                         reading = null;
                     } else if (loggedUs.containsKey(line)) {
+                        long id = requireNonNull(idOfSample.get(line));
+                        if (withDisplaced
+                                && !waiting.isEmpty()
+                                && device.unpublishedBetween(lastId, id) >= waiting.size()) {
+                            heldBack.addAll(waiting);
+                        }
+                        lastId = id;
                         waiting.clear();
                         reading = value;
                     } else if (reading == null || !reading.isWithin(deadband, value)) {

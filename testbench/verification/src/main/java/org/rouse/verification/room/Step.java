@@ -31,6 +31,10 @@ record Step(
         return new Step(otherUs, tuples, clock, blurUs, loggedUs, line);
     }
 
+    Step unblurred() {
+        return new Step(atUs, tuples, clock, 0, loggedUs, line);
+    }
+
     Step unknown() {
         return new Step(atUs, null, clock, blurUs, loggedUs, line);
     }
