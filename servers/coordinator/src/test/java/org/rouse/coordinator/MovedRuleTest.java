@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.site.SiteFiles;
@@ -104,6 +105,39 @@ class MovedRuleTest {
         }
     }
 
+    @Test
+    void aMatchFiresOnceThoughTheOldHomeHearsLateThatTheEditIsInForce() {
+        assertFiresOnceThroughACutOf(30);
+    }
+
+    @Test
+    @KnownBug(name = "long-cut-repeats-a-moved-rule", failsWith = "firings of one match")
+    void aMatchFiresOnceThoughTheCutOutlastsTheOldHomesWait() {
+        assertFiresOnceThroughACutOf(660);
+    }
+
+    /** The line fails as the catalog commits the edit. */
+    private static void assertFiresOnceThroughACutOf(int seconds) {
+        SiteFiles site = Sites.of(2, RULE.formatted("when for 20s", ALWAYS, 1));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
+        operator.waitS(5);
+        long before = operator.cluster.node(1).siteVersion();
+        operator.cluster.delayUs = (from, mailbox) -> 100_000;
+
+        var unused = operator.cluster.node(1).apply(site, "ann", "a move");
+        operator.cluster.runUntil(
+                () -> IntStream.rangeClosed(1, 3)
+                        .anyMatch(node -> operator.cluster.node(node).siteVersion() > before),
+                10);
+        operator.cluster.linesDown.add("north");
+        operator.cluster.delayUs = (from, mailbox) -> 0;
+        operator.waitS(seconds);
+        operator.cluster.linesDown.clear();
+        operator.waitS(30);
+
+        assertThat(operator.notes(1, "b1")).as("firings of one match").isEqualTo(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void aMatchFiresOnceWhicheverCoordinatorDiesInTheMiddleOfTheEdit(int node) {
@@ -156,7 +190,9 @@ class MovedRuleTest {
                     .hasSizeLessThan(2);
             all.addAll(commits);
         }
-        assertThat(all).anyMatch(Decision::getMayBeRepeat);
+        assertThat(all)
+                .anyMatch(
+                        commit -> commit.getMayBeRepeat() && commit.getDetail().contains("may be a repeat"));
     }
 
     @Test

@@ -390,7 +390,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         cause.getDecisionBuilder().setRule(rule.name());
         repeats.stamp(cause);
         if (wasLeaving) {
-            cause.getDecisionBuilder().setMayBeRepeat(true);
+            cause.getDecisionBuilder()
+                    .setMayBeRepeat(true)
+                    .setDetail("it may be a repeat: an edit may have moved the rule to another building");
         }
         cause.setContinuesAlarms(alarmCauses.mayContinue() && context.clusterVersion() >= AlarmKey.DETAILS_VERSION);
         return firings.home.begin(
