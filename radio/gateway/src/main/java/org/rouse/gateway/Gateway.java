@@ -129,7 +129,9 @@ public final class Gateway {
     private void receiveDirectory(String from, byte[] bytes) {
         try {
             if (directory.isCoordinator(from)) {
-                directory.receive(from, GatewayDirectory.parseFrom(bytes));
+                GatewayDirectory answer = GatewayDirectory.parseFrom(bytes);
+                directory.receive(from, answer);
+                memory.heedTheCatalog(answer.getCatalogVersion());
             } else {
                 droppedMessages++;
             }

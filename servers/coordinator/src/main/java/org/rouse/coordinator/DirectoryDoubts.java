@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
@@ -54,6 +55,14 @@ final class DirectoryDoubts {
         return mayHaveMissedNews()
                 || !hearsAMajorityOr(DirectoryDoubts::isOfTheCatalog, seat -> true)
                 || hostedGroups.peers().knowsOfOtherBuildings(hostedGroups.directory());
+    }
+
+    /** Whether it leads the catalog, or hears that leader and has its directory. */
+    boolean hasTheLatest() {
+        PeerSurvey census = hostedGroups.peers().census();
+        return !census.isBehind()
+                && (census.isLed(Directories.CATALOG)
+                        || hostedGroups.leads().stream().anyMatch(DirectoryDoubts::isOfTheCatalog));
     }
 
     /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */

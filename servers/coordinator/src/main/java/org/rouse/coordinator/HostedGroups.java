@@ -128,7 +128,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
-        desk = new GatewayService(loop, transport, departures);
+        desk = new GatewayService(loop, transport, departures, () -> doubts().hasTheLatest());
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         ShardHost shardHost = new NodeShardHost(
                 this, resources, listener, heapLimits, settings.logSizes().sharedFileBytes());

@@ -19,13 +19,13 @@ class GatewayAsWitnessTest {
 
     private final MovingBuilding clinic = new MovingBuilding(List.of("/", "/", "/", "north/"), "north,1");
     private final TestCluster.Life gateway = clinic.cluster.connect("b1/gw");
+    private CompletableFuture<byte[]> answer = new CompletableFuture<>();
     private GatewayDirectory newest = GatewayDirectory.getDefaultInstance();
 
     @BeforeEach
     void startOnTheEarlierDisk() throws InvalidProtocolBufferException {
         SimulatedDisk earlier = clinic.cluster.disk(4).copy();
         clinic.moveTo(",");
-        CompletableFuture<byte[]> answer = new CompletableFuture<>();
         gateway.listen(MAILBOX, gateway, (from, bytes) -> answer.complete(bytes));
         gateway.send(TestCluster.name(1), MAILBOX, new byte[0]);
         newest = GatewayDirectory.parseFrom(clinic.cluster.await(answer));
@@ -59,6 +59,25 @@ class GatewayAsWitnessTest {
         clinic.operator.waitS(5);
 
         assertThat(commits()).isTrue();
+    }
+
+    @Test
+    void onlyACoordinatorThatHearsTheCatalogsLeaderVouchesForItsDirectory() throws InvalidProtocolBufferException {
+        clinic.operator.waitS(10);
+        assertThat(vouchedForBy(4)).isZero();
+
+        clinic.cluster.places.remove("b1/gw");
+        assertThat(vouchedForBy(1)).isGreaterThanOrEqualTo(newest.getVersion());
+    }
+
+    private long vouchedForBy(int node) throws InvalidProtocolBufferException {
+        answer = new CompletableFuture<>();
+        AskDirectory ask = AskDirectory.newBuilder()
+                .setVersion(Long.MAX_VALUE)
+                .setWantsAnswer(true)
+                .build();
+        gateway.send(TestCluster.name(node), MAILBOX, ask.toByteArray());
+        return GatewayDirectory.parseFrom(clinic.cluster.await(answer)).getCatalogVersion();
     }
 
     private void tell(GatewayDirectory directory) {

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.KeptDirectory;
@@ -22,11 +23,16 @@ public final class DirectoryMemory {
     /** A site's only coordinator listens for three seconds before it leads. */
     private static final long REMIND_EVERY_US = 500_000;
 
+    /** By then nobody takes a deposed leader, or an old heartbeat, for the catalog's word on a time before this boot. */
+    private static final long OLD_WORD_LASTS_US = 5_000_000;
+
     private static final int MOST_LONE_HOSTS = 8;
 
     private final Loop loop;
     private final Transport transport;
     private final Consumer<byte[]> disk;
+    private final long startedUs;
+    private @Nullable GatewayDirectory passedOver;
     private KeptDirectory kept = KeptDirectory.getDefaultInstance();
     private Loop.Timer reminder = () -> {};
 
@@ -35,6 +41,7 @@ public final class DirectoryMemory {
         this.loop = loop;
         this.transport = transport;
         this.disk = disk;
+        startedUs = loop.nowUs();
         try {
             kept = KeptDirectory.parseFrom(stored);
         } catch (InvalidProtocolBufferException e) {
@@ -53,9 +60,24 @@ public final class DirectoryMemory {
         GatewayDirectory newest = kept.getNewest();
         boolean isOfAnotherCluster = directory.getCluster() != newest.getCluster() || directory.getCluster() == 0;
         if (!isOfAnotherCluster && directory.getVersion() <= newest.getVersion()) {
-            return;
+            passedOver = directory;
+        } else {
+            keep(directory, isOfAnotherCluster ? List.of() : kept.getLoneHostsList());
         }
-        List<String> hosts = new ArrayList<>(isOfAnotherCluster ? List.of() : kept.getLoneHostsList());
+    }
+
+    /** If the catalog itself has an older directory, it has gone back to old disks, and the newer one is of a lost past. */
+    public void heedTheCatalog(long itsVersion) {
+        if (passedOver != null
+                && passedOver.getVersion() == itsVersion
+                && loop.nowUs() - startedUs >= OLD_WORD_LASTS_US) {
+            keep(passedOver, kept.getLoneHostsList());
+        }
+    }
+
+    private void keep(GatewayDirectory directory, List<String> formerHosts) {
+        passedOver = null;
+        List<String> hosts = new ArrayList<>(formerHosts);
         for (ShardMembers shard : directory.getShardsList()) {
             if (shard.getAloneAtASite()) {
                 hosts.removeAll(shard.getMembersList());

@@ -55,6 +55,26 @@ class DirectoryMemoryTest implements Transport {
         assertThat(addressedLately()).doesNotContain(CLINIC);
     }
 
+    @Test
+    void aDirectoryThatTheCatalogHasLostGivesWayToTheCatalogsOwn() {
+        start();
+        hear(directory(7, 4, CLINIC));
+        hear(directory(7, 50, CENTRE));
+
+        start();
+        hear(directory(7, 5, CLINIC).putLeastGenerations("coordinator-3", 1));
+        hear(GatewayDirectory.newBuilder().setCatalogVersion(5));
+        clock.advance(10_000_000);
+        hear(GatewayDirectory.newBuilder());
+        hear(GatewayDirectory.newBuilder().setCatalogVersion(4));
+        assertThat(addressedLately()).as("on early word, or none").contains(CLINIC);
+
+        hear(GatewayDirectory.newBuilder().setCatalogVersion(5));
+        assertThat(shunned).containsEntry("coordinator-3", 1);
+        start();
+        assertThat(addressedLately()).isEmpty();
+    }
+
     private void start() {
         clock = new VirtualClock(0);
         shunned = Map.of();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
@@ -20,9 +21,11 @@ public final class GatewayService {
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
     private final Departures departures;
+    private final BooleanSupplier isLatest;
     private Directory directory = Directory.getDefaultInstance();
 
-    public GatewayService(Loop loop, GuardedTransport transport, Departures departures) {
+    public GatewayService(Loop loop, GuardedTransport transport, Departures departures, BooleanSupplier isLatest) {
+        this.isLatest = isLatest;
         this.departures = departures;
         this.transport = transport;
         transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
@@ -49,7 +52,10 @@ public final class GatewayService {
                 transport.send(
                         gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
             } else if (ask.getWantsAnswer()) {
-                transport.send(gateway, GuardedTransport.DIRECTORY, new byte[0]);
+                GatewayDirectory nothingNewer = GatewayDirectory.newBuilder()
+                        .setCatalogVersion(isLatest.getAsBoolean() ? directory.getVersion() : 0)
+                        .build();
+                transport.send(gateway, GuardedTransport.DIRECTORY, nothingNewer.toByteArray());
             }
         } catch (InvalidProtocolBufferException e) {
             transport.dropped(gateway, GuardedTransport.DIRECTORY, "it is malformed");

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -37,13 +36,11 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.Setting;
 import org.rouse.rules.SyntaxException;
 import org.rouse.rules.TiedLines;
-import org.rouse.rules.TreeScope;
 import org.rouse.rules.UnvotedLines;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.home.TransactionSpec;
-import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
@@ -248,30 +245,14 @@ public final class Submissions {
         }
     }
 
-    /** A scoped client knows the owner of a hold only by an alias, if that is named after another zone. */
-    private Line withItsRealOwner(Line line) {
-        if (line instanceof Line.Put put && put.write() == Line.Write.RELEASE && TreeScope.isAlias(put.owner())) {
-            for (HoldRow hold : HoldRows.of(context, put.bag())) {
-                if (TreeScope.means(put.owner(), hold.getOwner())) {
-                    return put.as(hold.getOwner());
-                }
-            }
-        }
-        return line;
-    }
-
     private void start(Submit submit, Warrant warrant, Decided cause) {
         Duration deadline = submit.getDeadlineMs() == 0
                 ? Limits.DEFAULT_DEADLINE
                 : Duration.ofMillis(Integer.toUnsignedLong(submit.getDeadlineMs()));
         List<Line> lines;
         try {
-            lines =
-                    RuleText.parseLinesOf(
-                                    submit.getOwner().isEmpty() ? Owners.CLIENT : submit.getOwner(), submit.getLines())
-                            .stream()
-                            .map(this::withItsRealOwner)
-                            .toList();
+            lines = RuleText.parseLinesOf(
+                    submit.getOwner().isEmpty() ? Owners.CLIENT : submit.getOwner(), submit.getLines());
         } catch (SyntaxException e) {
             refuse(cause, Reason.INVALID, String.valueOf(e.getMessage()));
             return;

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Setting;
+import org.rouse.rules.TreeScope;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Hashes;
 import org.rouse.tuples.Value;
@@ -54,7 +55,7 @@ public final class Stamps {
         for (HoldRow hold : HoldRows.of(context, line.bag())) {
             boolean counts = line.write() == Line.Write.RELEASE
                     ? hold.getPriority().equals(priority)
-                            && (hold.getOwner().equals(line.owner())
+                            && (TreeScope.means(line.owner(), hold.getOwner())
                                     || hold.getOwner().isEmpty())
                     : ABOVE_ORDINARY_RULES.contains(hold.getPriority());
             if (counts && line.fields().get(0).equals(new Expression.Literal(Value.of(hold.getPoint())))) {

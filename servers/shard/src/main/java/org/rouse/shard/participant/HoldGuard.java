@@ -21,6 +21,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Priority;
 import org.rouse.rules.TiedLines;
+import org.rouse.rules.TreeScope;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.OutputHolds.Source;
@@ -56,7 +57,9 @@ final class HoldGuard {
     }
 
     /** The effects of a step, with the releases that its {@code safety} puts bring, and with the puts marked that go under its own holds. */
-    List<Effect> completed(Branch branch, List<Effect> step) {
+    List<Effect> completed(Branch branch, List<Effect> asked) {
+        List<Effect> step = new ArrayList<>(asked);
+        step.replaceAll(effect -> withItsRealOwner(branch, effect));
         Map<String, List<Effect>> devices = heldDevices(branch, step);
         if (devices.isEmpty()) {
             return step;
@@ -91,6 +94,25 @@ final class HoldGuard {
                         .count(),
                 releases);
         return effects;
+    }
+
+    /** A scoped client knows the owner of a hold only by an alias, if that is named after another zone. */
+    private Effect withItsRealOwner(Branch branch, Effect effect) {
+        if (!(effect.eventual() instanceof Effect.Claim claim)
+                || !claim.releases()
+                || !TreeScope.isAlias(claim.owner())
+                || !context.plan().devices().containsKey(claim.bag())) {
+            return effect;
+        }
+        String owner = holdsBefore(branch, claim.bag()).byOutput().stream()
+                .flatMap(List::stream)
+                .map(Op::getOwner)
+                .filter(name -> TreeScope.means(claim.owner(), name))
+                .findFirst()
+                .orElse(claim.owner());
+        Effect release = new Effect.Claim(
+                claim.bag(), claim.entry(), claim.lasts(), owner, claim.underHolds(), claim.preempts());
+        return effect instanceof Effect.Later later ? new Effect.Later(later.stage(), release) : release;
     }
 
     private static Collection<List<Effect>> byStage(List<Effect> effects) {
