@@ -18,7 +18,7 @@ A witness counts only if no other accuses it, so a revoked coordinator cannot tu
 
 **What no fix can do.** A client, or a gateway with an empty disk, reaches only one coordinator. In one run that is an honest one behind a line that is down, and must be used. In the other it is a thief. Both show the same certificate, so it is trusted.
 
-**Not covered.** Browsers and other HTTP clients do not ask, and two thieves can discredit the witnesses. Take a stolen coordinator's address out of service.
+**Not covered.** Browsers and other HTTP clients do not ask, the Java client [may ask too few](bug-client-asks-too-few-witnesses.md), and two thieves can discredit the witnesses. Take a stolen coordinator's address out of service.
 
 **Cost.** Up to four more handshakes for each of a client's own, side by side, and 1.5 s if a witness neither answers nor refuses. Anybody who reaches the API can read which coordinators' certificates have ended.
 

@@ -13,6 +13,6 @@
 
 **What stays.** A tuple in the reader's own zone is its data, and is shown as it is, as is a value that a rule tried to put there. The digest has no key, so it confirms a right guess at the whole name. A building's bare name in a sentence cannot be told from a word.
 
-**Cost.** The history and audit cannot be searched by an alias, which is refused. A release by alias must run in the device's own building, under a leader of this release; otherwise it says that it released nothing.
+**Cost.** The history and audit cannot be searched by an alias, which is refused. [A release by alias](bug-release-by-alias-ends-nothing.md) needs a leader of this release in the device's building; otherwise it says that it released nothing.
 
 **Tests.** `RouteScopesTest.anOutcomeNamesNoZoneOutsideItsReadersScope`, and `checks/bugs/run scope-leaks-text`, which found the holds of `/v1/bags` after the first try.
