@@ -8,6 +8,6 @@
 
 **Fix.** A write that is queued when the site changes is answered `device-busy`.
 
-**Still open.** A write that has been sent when the edit is applied can commit, within its deadline. The coordinators would have to check the site's version at the commit, and a transaction carries none. This part has no test.
+**Still open.** A write that has been sent when the edit is applied can commit, within its deadline. The coordinators would have to check the site's version at the commit, and a transaction carries none. The open case of this name in `checks/bugs` shows it.
 
 **Test.** `SiteDeviceServerTest.aQueuedWriteDoesNotRunAfterAnEditHasClosedItsPoint`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more sync for each accepted write. The file has a new field, which 0.4.0 ignores.
 
-**Limit.** A gateway that dies before the answer is on its disk, or that loses its disk before the read-back, cannot tell a write that was never sent from one that was made and undone. It makes the write, as after [a lost answer](bug-modbus-restarts-a-fan-stopped-in-silence.md).
+**[Still open](bug-unsaved-write-restarts-a-stopped-fan.md).** A gateway that dies before the answer is on its disk, or that loses its disk before the read-back, cannot tell a write that was never sent from one that was made and undone. It makes the write, as after [a lost answer](bug-modbus-restarts-a-fan-stopped-in-silence.md).
 
 **Test.** `OverrideTest.aStopWhileTheGatewayIsDownAfterAnAcceptedWriteIsNotUndone`, and the case of this name in `checks/bugs`.

@@ -14,7 +14,9 @@ With `Scale factor` in `points.csv`, 21.5 read as 215.
 | **A mistake, if both the heading and the cell look like a setting that the row leaves empty** | `Unit` with `ICU` or `Hz` is a label, and with `7` a mistake. The mend is one rename, and the message names it. |
 
 `LookalikeColumns` has the table. It also finds a real setting in the wrong file, a misspelling by one letter, and settings that Rouse lacks, such as `Inverted` and `1-based`.
-A stored site still opens, with a warning. A list of patterns missed headings such as `Follower ID`. So where `modbus_unit` is empty, any label from 0 to 255 is a mistake, unless its heading names a place, such as a floor. The other settings rest on the list alone.
+A stored site still opens, with a warning. A list of patterns missed headings such as `Follower ID`. So where `modbus_unit` is empty, any label from 0 to 255 is a mistake, unless it is 1, or its heading names a place or a rating. At first only places were spared, and an independent test found `kw`, `phases` and `criticality` refused.
+
+**Still open.** The other settings rest on the list alone, so a scale under `Hz per count` passes. `ModbusColumnsTest` has that as an expected failure.
 
 For the same reason the new columns are `value_offset` and `write_function`, and not `offset` and `function`: point lists have columns of those names that mean something else.
 

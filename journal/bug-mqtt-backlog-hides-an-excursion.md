@@ -18,6 +18,6 @@ Polls still tell the shard that a reading stands, as `mqtt_max_age_s` says. Dati
 **What cannot be known.** A counter has no time, so such a backlog is played in order but dated on arrival. A bridge whose clock is set back by 30 s sends what a line sends that has become 30 s slower.
 Reports from before a start of the gateway, or before a change of the device's condition, are dated no earlier than that.
 
-**Cost.** A `rd` of a sensor waits until the backlog has been numbered. A flood of changes reaches the log, within its gateway's share of samples, where it was merged before.
+**Cost.** A `rd` of a sensor waits until the backlog has been numbered. A flood of changes reaches the log, within its gateway's share of samples, and is [merged beyond that](bug-restless-equipment-blocks-a-safety-rule.md).
 
 **Tests.** `LateReportsTest`, and the case `mqtt-backlog-hides-an-excursion`.

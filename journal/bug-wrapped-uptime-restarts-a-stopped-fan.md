@@ -8,6 +8,6 @@
 
 **Fix.** A fall from the last 256th of what a Modbus register holds is none. A real restart at that time shows as an override, which is the safe side.
 
-**Limit.** A counter that ran over while it went unread for longer, or while its gateway was down, reads just as after a restart, and counts as one. A `restarts` signal has no such doubt.
+**[Still open](bug-unread-wrap-restarts-a-stopped-fan.md).** A counter that ran over while it went unread for longer, or while its gateway was down, reads just as after a restart, and counts as one. A `restarts` signal has no such doubt.
 
 **Test.** The case of this name in `checks/bugs`.

@@ -12,6 +12,10 @@
   <description>A gateway's stand-in for wired equipment that can only be read and written</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-device</artifactId>
     </dependency>

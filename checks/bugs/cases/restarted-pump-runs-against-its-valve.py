@@ -2,29 +2,12 @@
 pump runs. A power cut clears the registers of both. The pump's drive is back at once, and the valve's controller 10 s later.
 In the variant `exempt` the interlock exempts a rule, which never fires. With --control only the pump restarts."""
 
-import time
-
 from rig.case import CONTROL, until, variant, verdict, within
 from rig.lab import Lab
-from rig.modbus import Equipment
+from rig.modbus import Drive
 
-COMMAND, RESTARTS = (1, "holding", 0), (1, "input", 0)
+COMMAND = (1, "holding", 0)
 EXEMPTION = 'exempt flood\nend\nbag h/floods\nrule flood; priority safety; when; rd h/floods (_); do; put h/pump ("speed", 100); end\n'
-
-
-class Drive(Equipment):
-    off_until = 0
-
-    def serve(self, link):
-        while True:
-            request = self.request(link)
-            if time.time() >= self.off_until:
-                link.sendall(self.reply(*request))
-
-    def lose_power(self, seconds):
-        self.off_until, self.words[COMMAND] = time.time() + seconds, 0
-        self.words[RESTARTS] += 1
-
 
 pump, valve = Drive(), Drive()
 lab = Lab({

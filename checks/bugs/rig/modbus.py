@@ -4,6 +4,7 @@ import collections
 import socket
 import struct
 import threading
+import time
 
 from ports import free_port
 
@@ -62,6 +63,22 @@ class Busy(Equipment):
 
     def answer(self, unit, pdu):
         return bytes([pdu[0] | 0x80, 6]) if self.busy and pdu[0] in (6, 16) else super().answer(unit, pdu)
+
+
+class Drive(Equipment):
+    """It has its command in holding 0, and counts its restarts in input 0."""
+
+    off_until = 0
+
+    def serve(self, link):
+        while True:
+            request = self.request(link)
+            if time.time() >= self.off_until:
+                link.sendall(self.reply(*request))
+
+    def lose_power(self, seconds):
+        self.off_until, self.words[1, "holding", 0] = time.time() + seconds, 0
+        self.words[1, "input", 0] += 1
 
 
 def plant(equipment, wired, radio, rules):

@@ -118,6 +118,13 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             return new Actuator(next, stood, inDoubt, state);
         }
         boolean isBack = stood != null && next != null && stood.command.tuple == next.tuple && standsAt(next.value);
+        if (next != null && state instanceof Taken taken && taken.wasUnwatched) {
+            // Somebody else may have moved it, so it may no longer show just anything. And feedback that has yet to
+            // leave the value before
+            // does not show that the register is back there.
+            boolean returns = stood != null && stood.command.value.equals(next.value);
+            return new Actuator(next, returns ? stood : lastLeft(), inDoubt, Owed.FRESH);
+        }
         return new Actuator(
                 next,
                 lastLeft(),

@@ -161,6 +161,7 @@ final class Commits {
     void applied(long number) {
         Part part = given.remove(number);
         if (part != null) {
+            part.ops.stream().filter(Op::writes).map(Op::point).distinct().forEach(this::dropWhatIsOvertaken);
             open.put(number, part);
             times.put(number, new PartTimes(number, part.ops, memory, outputs));
             onceOnDisk(
@@ -295,14 +296,30 @@ final class Commits {
         acknowledge.accept(applied(part.commit).setDeliveredAfterUs(loop.nowUs() - part.cameUs));
     }
 
+    /** A part that an interlock has kept from its output is never written once a later one commands something else there. */
+    private void dropWhatIsOvertaken(int point) {
+        Command waits = outputs.at(point).wanted();
+        Command next = command(point, memory.output(point), false);
+        if (waits != null
+                && outputs.lost().wasWithheld(point, waits.tuple())
+                && isOpen(partOf(waits.tuple()))
+                && (next == null || !next.value().equals(waits.value()))) {
+            noteDropped(partOf(waits.tuple()));
+        }
+    }
+
+    /** The journal has this with its cause, since the part may be acknowledged only after a restart. */
+    private void noteDropped(long number) {
+        Change.Began noted = memory.began(number);
+        journal.write(new Change.Began(
+                number, noted == null ? 0 : noted.afterMs(), noted != null && noted.shared(), false, true));
+    }
+
     private void ranOut(Holding hold) {
         int point = hold.op().point();
         long number = partOf(hold.id());
         if (isOpen(number) && (!outputs.at(point).hasShown(hold.id()) || outputs.isOutOfHand(point))) {
-            // The journal has this with the lapse, since the part may be acknowledged only after a restart.
-            Change.Began noted = memory.began(number);
-            journal.write(new Change.Began(
-                    number, noted == null ? 0 : noted.afterMs(), noted != null && noted.shared(), false, true));
+            noteDropped(number);
         }
         if (unwritten.stream()
                 .noneMatch(each -> each.ops.isEmpty() || each.ops.stream().anyMatch(op -> op.point() == point))) {

@@ -1,7 +1,9 @@
 package org.rouse.proxy;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,6 +20,9 @@ final class LostOutputs {
     private final Set<Integer> points = new TreeSet<>();
     private final Set<Integer> withheld = new TreeSet<>();
 
+    /** By point, the newest tuple that has been withheld. It outlasts a hold that covers that command for a while. */
+    private final Map<Integer, Long> withheldUpTo = new HashMap<>();
+
     Set<Integer> points() {
         return Collections.unmodifiableSet(points);
     }
@@ -26,9 +31,22 @@ final class LostOutputs {
         points.add(point);
     }
 
-    void remove(int point) {
+    /** The output has taken this tuple's command. With zero, it has none. */
+    void remove(int point, long tuple) {
         points.remove(point);
         withheld.remove(point);
+        if (tuple == 0 || wasWithheld(point, tuple)) {
+            withheldUpTo.remove(point);
+        }
+    }
+
+    void noteWithheld(int point, long tuple) {
+        withheldUpTo.merge(point, tuple, Math::max);
+    }
+
+    /** Whether the tuple is a withheld command's, or lay under one. */
+    boolean wasWithheld(int point, long tuple) {
+        return tuple <= withheldUpTo.getOrDefault(point, Long.MIN_VALUE);
     }
 
     boolean isWithheld(int point) {

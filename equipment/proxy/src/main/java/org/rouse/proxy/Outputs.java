@@ -145,6 +145,7 @@ final class Outputs {
                     .forEach(withheld::add);
         }
         for (int point : withheld) {
+            lost.noteWithheld(point, wantedTuple(point));
             wantAtOnce(point, wantedAtLast(point));
             lines.remove(point);
         }
@@ -275,7 +276,8 @@ final class Outputs {
         Actuator.Stood stood = at(point).stood();
         boolean isUnwritten = at(point).inDoubt().isEmpty()
                 && (stood == null || stood.command().tuple() == 0);
-        Command command = (under != null && lost.points().contains(point) && (isUnwritten || lost.isWithheld(point)))
+        boolean hasLostIt = lost.points().contains(point) && (isUnwritten || lost.isWithheld(point));
+        Command command = (under != null && (hasLostIt || lost.wasWithheld(point, under.tuple())))
                 ? new Command(under.tuple(), under.value(), false)
                 : under;
         wantAtOnce(point, command);
@@ -626,7 +628,9 @@ final class Outputs {
             if (output.wanted() == null
                     || output.state() instanceof Actuator.Standing
                     || output.state() instanceof Actuator.Taken) {
-                lost.remove(point);
+                lost.remove(point, wantedTuple(point));
+            } else if (lost.wasWithheld(point, wantedTuple(point))) {
+                lost.add(point);
             }
             unstored.add(point);
             touch();

@@ -2,6 +2,7 @@ package org.rouse.proxy;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 
@@ -11,7 +12,7 @@ import org.rouse.tuples.Value;
  * <p>A bridge's clock may be wrong, so a report counts as late only by what it took beyond the quickest report before or after it.
  */
 public final class ReportQueue {
-    /** A flood that outruns the log starts afresh at this many, so that the present reading does not fall ever further behind. */
+    /** A flood that outruns the log is merged at this many, so that the present reading does not fall ever further behind. */
     private static final int MOST_WAITING = 2_048;
 
     /** A bridge's clock may lose one part in so many. */
@@ -20,10 +21,18 @@ public final class ReportQueue {
     /** A stamp may be in whole seconds, so a report that seems this late may be prompt. */
     private static final long PROMPT_US = 2_000_000;
 
+    private static final long FLOOD_US = 5_000_000;
+
+    /** A log that takes nothing for so long is away, and what piles up meanwhile is kept whole. */
+    private static final long STALLED_US = 3_000_000;
+
     private final ArrayDeque<Report> waiting = new ArrayDeque<>();
     private @Nullable Stamp quickest;
     private @Nullable Stamp newest;
     private boolean hasLostSome;
+    private long removedUs;
+    private long lookedUs;
+    private int waitingAtLook;
 
     /** A report's time on the bridge's clock, its arrival on the loop's, and its age then if the bridge and the gateway agree on the time. */
     public record Stamp(long saysUs, long cameUs, long ageUs) {
@@ -39,11 +48,10 @@ public final class ReportQueue {
     /** If it {@code followsGap}, reports before it may have been lost. */
     record Report(Map<Integer, Value> readings, @Nullable Stamp stamp, boolean followsGap) {}
 
-    /** @param stamp null if the report bears no time */
+    /** The stamp is null if the report bears no time */
     public void add(Map<Integer, Value> readings, @Nullable Stamp stamp) {
         if (waiting.size() == MOST_WAITING) {
-            waiting.clear();
-            hasLostSome = true;
+            merge();
         }
         if (stamp != null && (quickest == null || stamp.lagUs() <= quickest.lagUsAt(stamp))) {
             quickest = stamp;
@@ -65,8 +73,34 @@ public final class ReportQueue {
         return waiting.peek();
     }
 
-    void removeOldest() {
+    /** Prompt reports that pile up while the log is taking them are a flood, which must not keep the present from the rules. */
+    void removeOldest(long nowUs) {
         waiting.remove();
+        boolean isDraining = !waiting.isEmpty() && waitingAtLook > 0 && nowUs - removedUs < STALLED_US;
+        removedUs = nowUs;
+        if (isDraining && nowUs - lookedUs < FLOOD_US) {
+            return;
+        }
+        if (isDraining && waiting.size() > waitingAtLook && !beginsLate()) {
+            merge();
+        }
+        lookedUs = nowUs;
+        waitingAtLook = waiting.size();
+    }
+
+    /** Leaves one report, with the newest reading of each sensor. */
+    private void merge() {
+        Map<Integer, Value> readings = new TreeMap<>();
+        waiting.forEach(report -> readings.putAll(report.readings));
+        Report merged = new Report(readings, waiting.getLast().stamp, true);
+        waiting.clear();
+        waiting.add(merged);
+    }
+
+    /** Whether the oldest is from a bridge's backlog. */
+    private boolean beginsLate() {
+        Stamp stamp = waiting.element().stamp;
+        return stamp != null && knownUntilUs(stamp.cameUs) < stamp.cameUs;
     }
 
     /** No report is still to come, or to be taken, that is older than this. */

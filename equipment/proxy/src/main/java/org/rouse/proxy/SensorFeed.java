@@ -79,7 +79,7 @@ final class SensorFeed {
                 }
                 sense(report.readings());
             });
-            reports.removeOldest();
+            reports.removeOldest(loop.nowUs());
         }
     }
 

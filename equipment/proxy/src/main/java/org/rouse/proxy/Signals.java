@@ -17,7 +17,7 @@ final class Signals {
     private final Equipment equipment;
     private final List<Integer> points;
     private final Map<Integer, Value> last = new HashMap<>();
-    /** An uptime is stored only when it has doubled, or each reading would cost a sync. */
+    /** An uptime is stored only when it has fallen or doubled, or each reading would cost a sync. */
     private final Map<Integer, Value> stored = new HashMap<>();
 
     private final Map<Integer, Long> readIn = new HashMap<>();
@@ -87,6 +87,7 @@ final class Signals {
         if (kindOf(point) != Signal.UPTIME
                 || restarted
                 || onDisk == null
+                || number(value).compareTo(number(onDisk)) < 0
                 || number(value).compareTo(number(onDisk).multiply(TWO)) > 0) {
             stored.put(point, value);
         }

@@ -155,7 +155,10 @@ final class WiredDevice {
                 voter.raiseFloor(member.getFloor());
                 logged(member.getLoggedSample());
             }
-            if (memory.isBlank() && member.getIncarnation() > 1 && member.getOutputsIn() == 0) {
+            if (memory.isBlank()
+                    && member.getIncarnation() > 1
+                    && member.getOutputsIn() == 0
+                    && !member.getNeverJoined()) {
                 // A new cluster has it from a backup, which does not say who has had the equipment since.
                 outputs.adoptIfUnknown();
             }

@@ -32,6 +32,11 @@ final class FakePort implements Port {
         public boolean mayBeRounded(Value reading, Value command, boolean moved) {
             return number(command) >= 50 && Math.abs(number(reading) - number(command)) == 1;
         }
+
+        @Override
+        public boolean isAboutToWrap(Value reading) {
+            return number(reading) >= 65_280;
+        }
     }
 
     FakePort(WiredRig rig, Loop loop) {

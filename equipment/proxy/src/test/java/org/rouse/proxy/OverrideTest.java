@@ -11,8 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.tuples.DeviceTupleIds;
 
 /** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
 class OverrideTest {
@@ -91,6 +93,46 @@ class OverrideTest {
         rig.pass(1_000);
         assertThat(rig.isApplied(start)).isTrue();
         assertThat(rig.writes).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3000", "0, 8000", "80, 1500", "80, 8000", "20, 8000"})
+    void aHoldThatEndsAfterARestartWithItsFeedbackUnseenIsEndedUnlessTheFanWasStopped(int shows, int lastsMs) {
+        rig.readings[SPEED] = Equipment.Reading.FEEDBACK;
+        rig.restart();
+        rig.pass(1_000);
+        rig.afterWrite = () -> rig.registers[SPEED] = 80;
+        long part = rig.start(true, hold(SPEED, 20, lastsMs));
+        rig.pass(1_000);
+        rig.member.putBriefHoldsLeftMs(DeviceTupleIds.put(part, 0), lastsMs - 1_000);
+        rig.registers[SPEED] = shows;
+        rig.writes.clear();
+        rig.restart();
+        rig.pass(30_000);
+
+        assertThat(rig.writes).isEqualTo(shows == 0 ? List.of() : List.of("speed 80"));
+        assertThat(rig.member.getOverridden()).isEqualTo(shows == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug(name = "unsaved-write-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
+    void aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite(boolean losesItsFiles) {
+        rig.perform(put(SPEED, 0));
+        rig.afterWrite = rig::kill;
+        rig.perform(put(SPEED, 80));
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+        rig.afterWrite = () -> {};
+        stopAtThePanel();
+        if (losesItsFiles) {
+            rig.outputs = WrittenOutputs.getDefaultInstance();
+            rig.restartWithBlankFlash();
+        } else {
+            rig.restart();
+        }
+        rig.pass(30_000);
+
+        assertStopped();
     }
 
     @Test

@@ -6,11 +6,13 @@ import static org.rouse.proxy.WiredRig.SPEED;
 import static org.rouse.proxy.WiredRig.hold;
 import static org.rouse.proxy.WiredRig.put;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
@@ -162,6 +164,52 @@ class TakingBackTest {
         rig.pass(5_000);
 
         assertThat(rig.writes).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartedGatewayJudgesByWhatTheUptimeHasShownSinceItRanOver(boolean driveRestarts) {
+        runWith(Signal.UPTIME, Value.of(driveRestarts ? 65_500 : 40_000));
+        for (int seconds : List.of(65_530, 3, 3_600)) {
+            rig.probe = Value.of(seconds);
+            rig.pass(2_000);
+        }
+        stopWhileTheGatewayIsDown(driveRestarts ? 2 : 3_700);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(driveRestarts ? 80 : 0);
+    }
+
+    @Test
+    @KnownBug(name = "unread-wrap-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
+    void anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart() {
+        runWith(Signal.UPTIME, Value.of(65_000));
+        rig.kill();
+        rig.pass(600_000);
+        stopWhileTheGatewayIsDown(65_600 - 65_536);
+
+        assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "panel-change-after-a-restart-is-overwritten", failsWith = "the speed that was set at the panel")
+    void aSpeedThatIsSetAtThePanelAfterARestartThatIsStillUnreadIsLeftAlone() {
+        runWith(Signal.RESTARTS, Value.of(500));
+        rig.kill();
+        restartTheDrive();
+        rig.registers[SPEED] = 20;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED])
+                .as("the speed that was set at the panel")
+                .isEqualTo(20);
+    }
+
+    private void stopWhileTheGatewayIsDown(int uptimeThen) {
+        rig.registers[SPEED] = 0;
+        rig.probe = Value.of(uptimeThen);
+        rig.restart();
+        rig.pass(5_000);
     }
 
     private void runWith(Signal signal, Value reading) {

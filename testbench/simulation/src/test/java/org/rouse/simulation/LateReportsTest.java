@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,8 @@ import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
 import org.rouse.mqttdevices.MqttAdapter;
 import org.rouse.proxy.EquipmentHost;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
 import org.rouse.simulation.equipment.SimulatedBroker;
 import org.rouse.site.SiteFiles;
 
@@ -133,6 +138,42 @@ class LateReportsTest {
                     .as("gaps")
                     .anyMatch(atUs -> atUs <= beganUs);
         }
+    }
+
+    @Test
+    void aFloodOfPromptReportsKeepsNoAlarmWaitingForLong() {
+        Map<String, String> files = new HashMap<>(FILES.files());
+        files.merge("points.csv", forEachRestlessField("b1/fridge,p#,sensor,number,p#\n"), String::concat);
+        site.await(site.campus.apply(SiteFiles.of(files)));
+        for (int tenths = 0; tenths < 400; tenths++) {
+            report(tenths < 200 ? 4 : 12, 0);
+            String restless = forEachRestlessField("\"p#\":" + tenths + ",");
+            broker.publish("fridge", queued.remove(0).replace("{", "{" + restless), false);
+            site.clock.advance(100_000);
+        }
+
+        assertThat(alarms()).contains("limit");
+    }
+
+    @Test
+    void reportsThatPileUpWhileTheCoordinatorsAreAwayAreNoFlood() {
+        standCold();
+        Workshop.COORDINATORS.forEach(node -> site.campus.fault(Target.COORDINATOR, node, Action.KILL, true));
+        for (int count = 0; count < 1_000; count++) {
+            report(count % 2 + ((count > 300 && count < 800) ? 12 : 4), 0);
+            broker.publish("fridge", queued.remove(0), false);
+            site.clock.advance(50_000);
+        }
+        Workshop.COORDINATORS.forEach(node -> site.campus.fault(Target.COORDINATOR, node, Action.KILL, false));
+        site.pass(30);
+
+        assertThat(alarms()).contains("limit");
+    }
+
+    private static String forEachRestlessField(String text) {
+        return IntStream.range(0, 100)
+                .mapToObj(field -> text.replace("#", Integer.toString(field)))
+                .collect(Collectors.joining());
     }
 
     private void standCold() {

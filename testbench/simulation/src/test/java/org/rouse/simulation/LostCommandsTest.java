@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -79,6 +81,44 @@ class LostCommandsTest {
         commit(site, "again", Urgency.SAFETY, "rd b1/pump (\"percent\", 0)");
     }
 
+    @ParameterizedTest
+    @CsvSource({"NONE, false", "NONE, true", "PENDING, false", "PENDING, true", "WRITE_ONLY, true"})
+    void aWaitingPumpWaitsAgainAfterAHoldHasStoppedIt(Twist twist, boolean isTimed) {
+        OperatedCampus site = afterAPowerCut(twist, 20);
+
+        commit(site, "stop", Urgency.SAFETY, "hold b1/pump (\"percent\", 0)" + (isTimed ? " for 5s" : ""));
+        if (!isTimed) {
+            commit(site, "release", Urgency.SAFETY, "release b1/pump (\"percent\")");
+        }
+        site.pass(20);
+        assertThat(pump.holding(1)).as("the pump while its valve is away").isZero();
+
+        valve.answers = true;
+        site.pass(10);
+        assertThat(pump.holding(1)).isEqualTo(80);
+        assertThat(site.lookUp(isTimed ? "stop" : "release").getParts(0).getState())
+                .isEqualTo(PartState.State.APPLIED);
+    }
+
+    @Test
+    @KnownBug(name = "hold-end-starts-a-pump-against-its-valve", failsWith = "the pump while its valve is away")
+    void aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve() {
+        afterAPowerCut(Twist.NONE, 20, "hold b1/pump (\"percent\", 0) for 10s");
+
+        assertThat(pump.holding(1)).as("the pump while its valve is away").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "hold"})
+    void aPendingStartThatAStopOvertakesIsDropped(String verb) {
+        OperatedCampus site = afterAPowerCut(Twist.PENDING, 20);
+
+        commit(site, "stop", Urgency.SAFETY, verb + " b1/pump (\"percent\", 0)");
+
+        assertThat(site.lookUp("start").getParts(0).getState()).isEqualTo(PartState.State.DROPPED);
+        assertThat(site.lookUp("stop").getParts(0).getState()).isEqualTo(PartState.State.APPLIED);
+    }
+
     @Test
     void theOtherOutputOfAWaitingPumpIsCommandedAndThePumpIsNotReadAsRunning() {
         OperatedCampus site = afterAPowerCut(Twist.NONE, 20);
@@ -116,7 +156,7 @@ class LostCommandsTest {
         assertThat(pump.holding(1)).isEqualTo(100);
     }
 
-    private OperatedCampus afterAPowerCut(Twist twist, int seconds) {
+    private OperatedCampus afterAPowerCut(Twist twist, int seconds, String... earlierLines) {
         String points = POINTS.replace("WRITE_ONLY", twist == Twist.WRITE_ONLY ? "yes" : "");
         SiteFiles files = SiteFiles.of(Map.of(
                 "gateways.csv",
@@ -144,6 +184,9 @@ class LostCommandsTest {
         commit(site, "start", Urgency.NORMAL, "put b1/pump (\"percent\", 80)");
         if (twist == Twist.HOLD_RUNS_OUT) {
             commit(site, "boost", Urgency.MANUAL, "hold b1/pump (\"percent\", 90) for 10s");
+        }
+        for (String lines : earlierLines) {
+            commit(site, "earlier", Urgency.MANUAL, lines);
         }
 
         pump.afterWrite = () -> {};

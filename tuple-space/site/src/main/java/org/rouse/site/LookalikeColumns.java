@@ -77,12 +77,13 @@ final class LookalikeColumns {
                             + "|decimal|precision|slope|exponent|conversion|^sf$|^lsb$",
                     NUMBER),
             new Lookalike("tolerance", "toleran|^tol$", NUMBER),
-            // No list has every name for a unit, so any number that could be one counts, unless its heading names a
-            // place.
+            // No list has every name for a unit, so any number that could be one counts, unless it is the default,
+            // or its heading names a place, a rating or a rank.
             new Lookalike(
                     "modbus_unit",
-                    "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area))",
-                    "0*(1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])([.,]0+)?|0x[0-9a-f]{1,2}",
+                    "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area"
+                            + "|kw|kva|hp$|power|volt|amps|phase|poles|hz|rating|rated|capacity|criticality|priority))",
+                    "(?!0*1$)0*(1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])([.,]0+)?|0x[0-9a-f]{1,2}",
                     true));
 
     private static final List<String> SETTINGS = Stream.concat(

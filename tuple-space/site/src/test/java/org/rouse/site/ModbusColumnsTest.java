@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.knownbugs.KnownBug;
 
 class ModbusColumnsTest {
     @Test
@@ -145,6 +146,9 @@ class ModbusColumnsTest {
     @CsvSource(delimiter = '|', textBlock = """
     Unit                 | ICU  | Unit               | Hz
     Floor                | 3    | Function           | Supply fan
+    Motor kW,Phases      | 15,3 | note               | x
+    Criticality          | 2    | note               | x
+    Feeds                | 1    | note               | x
     Type                 | AHU  | Address            | 40006
     Slave ID,modbus_unit | 7,7  | Scale factor,scale | 10,0.1
     """)
@@ -159,6 +163,13 @@ class ModbusColumnsTest {
     void aUnitUnderAHeadingThatNoPatternFitsIsAMistake() {
         assertThatThrownBy(() -> SiteLoader.load(files("Follower ID", "7", "note", "x")))
                 .hasMessageContaining("modbus_unit");
+    }
+
+    @Test
+    @KnownBug(name = "misleading-lookups", failsWith = "Expecting code to raise a throwable")
+    void aScaleUnderAHeadingThatNoPatternFitsIsAMistake() {
+        assertThatThrownBy(() -> SiteLoader.load(files("note", "x", "Hz per count", "0.1")))
+                .hasMessageContaining("scale");
     }
 
     @Test

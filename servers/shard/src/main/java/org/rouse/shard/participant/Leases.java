@@ -73,9 +73,11 @@ public final class Leases implements Cells.Listener {
             return member;
         }
         FormerGateways.noteMove(context, device);
-        Leased leased = context.state().device(device.getName()).leased();
+        DeviceState state = context.state().device(device.getName());
+        Leased leased = state.leased();
         return member.toBuilder()
                 .setLeased(true)
+                .setNeverJoined(state.nonce() == 0 && !state.mayDiffer())
                 .setApplied(leased.getApplied())
                 .setAppliedIn(leased.getAppliedIn())
                 .setOutputsIn(leased.getOutputsIn())

@@ -68,6 +68,9 @@ public final class TimedParts {
     }
 
     static String whyDropped(TimedPart part, Began began) {
+        if (part.getShortestMs() == 0) {
+            return "its command ran out, or was replaced, before its output had taken it";
+        }
         return part.getTiming().getCrossedOutage() && began.getInexact()
                 ? "the coordinators were without power, so a timed hold of it counted as over, and moved nothing"
                 : "a timed hold of it was over before its output had taken it";

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.bacnet.codec.PropertyRef;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Urgency;
@@ -156,6 +157,24 @@ class FailedRequestsTest {
 
         assertThat(fan.equipment.value("speed")).isEqualTo(60);
         assertTakesASafetyStop(fan);
+    }
+
+    @Test
+    @KnownBug(name = "foreign-write-before-read-back-is-erased", failsWith = "the other writer's speed")
+    void aValueThatSomebodyWritesToAHoldsSlotBeforeItsReadBackOutlastsTheHold() {
+        FanOnTrial<SimulatedController> fan = FanOnTrial.onBacnet(Support.SERVES);
+        fan.apply(40);
+        fan.watch.beforeRequest = () -> {
+            if (fan.equipment.value("speed") == 80) {
+                fan.equipment.command("speed", 10, 30.0);
+            }
+        };
+        fan.submit(Urgency.MANUAL, "hold b/fan (\"speed\", 80) for 5s");
+        fan.pass(3);
+        assertThat(fan.equipment.value("speed")).isEqualTo(30);
+        fan.pass(15);
+
+        assertThat(fan.equipment.value("speed")).as("the other writer's speed").isEqualTo(30);
     }
 
     private static void assertTakesASafetyStop(FanOnTrial<SimulatedController> fan) {

@@ -54,6 +54,27 @@ class ModbusLimitsTest {
     }
 
     @Test
+    @KnownBug(name = "rename-with-a-new-address-writes-initial", failsWith = "the speed of a renamed fan")
+    void aFanThatIsRenamedAsItsAddressChangesRunsOn() {
+        assertThatItRunsOnThrough(text -> text.replace("b/fan", "b/supply").replace(",,,fan", ",,,fan:503"));
+    }
+
+    @Test
+    void aNewFanThatIsGivenAnotherGatewayBeforeItHasJoinedIsWrittenItsInitialValue() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.apply(20);
+        fan.editSite(text -> text.replace("b/fan", "b/new")
+                .replace("modbus_host\n", "modbus_host,modbus_unit\n")
+                .replace("b/gw,,,fan", "b/wrong,,,fan,2")
+                .replace("gateway\nb/gw", "gateway\nb/wrong\nb/gw")
+                .replace("tolerance", "initial")
+                .replace("high-first,", "high-first,60"));
+        fan.editSite(text -> text.replace("b/wrong,,,fan,2", "b/gw,,,fan,1"));
+
+        assertThat(fan.equipment.value("speed")).isEqualTo(60);
+    }
+
+    @Test
     void aWideValueStaysInItsRangeWhileFunction6WritesIt() {
         FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT32, 0.001);
         fan.apply(60);
