@@ -6,7 +6,7 @@
 
 **Cause.** Each gave them up so that the log and the audit could still be written, whoever else had them. Trends that could not be written were dropped too.
 
-**Fix.** A node gives up a building's records only after 10 s, and while half of its members are others that are heard, have no `disk-low` and are not copying. A failed write of trends stops the node before a snapshot replaces their log.
+**Fix.** A node gives up a building's records only after 10 s, and while half of its members are others that had no `disk-low` and were not copying when [last heard](bug-filling-disk-stops-the-last-majority.md). A failed write of trends stops the node before a snapshot replaces their log.
 
 **Cost.** Availability. Coordinators whose disks fill together stop when those are full, if nobody has answered `disk-low` and `disk-full`.
 

@@ -20,3 +20,5 @@ A part names an event by its sample's number, so the device passes over numbers 
 **Not changed.** Events that expire end at a join, which loses their age, and so do brief holds. An event during a pause is `missed`, and a backup has none. `apply` refuses an edit that would lose lasting events, unless it is told to abandon them.
 
 **Tests.** `RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce` and `anEventThatALostCommitTookDoesNotComeBack`.
+
+**Still open.** An independent test lost an event with an hour to live, and a `never` event that occurred during the pause. No rule read them, and no alarm was raised. The cases `rejoin-drops-events:expiring` and `:in-the-pause` are expected to fail.

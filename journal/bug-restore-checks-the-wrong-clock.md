@@ -15,3 +15,5 @@ the order alone was passed over, since an empty cluster's first epochs come from
 site's clock is checked only that closely. A coordinator of 0.4.0 tells no date.
 
 **Tests.** `BackupFilesTest.anotherCoordinatorsWrongClockStopsARestore`, and the case of this name.
+
+**Still open.** With over nine coordinators, those that share no group hear of each other through the hub, even in one data centre. A clock that is 100 s ahead then passes. `ClockComparisonTest.eachOfTenCoordinatorsKnowsOfAWrongClock` is expected to fail.

@@ -13,3 +13,4 @@
 **Not covered.** The note is not logged, so a failover between the sensors' reports and the firing loses it.
 
 **Test.** `RestoredReadingsTest.aMatchThatHadFiredInTheBackupIsInDoubt`.
+Its `aRepeatOnAnAggregateIsMarkedThoughItsLeaderFailsBeforeTheCommit` is expected to fail.

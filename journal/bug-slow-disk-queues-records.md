@@ -8,6 +8,6 @@
 
 **Fix.** `UnwrittenRecords` counts them for the whole node, and stops it at a quarter of the heap, with the reason. Its log still has them. Dropping them would lose a lone coordinator's records, and a follower has no way to refuse committed entries.
 
-**Cost.** Such a node stops sooner than its heap would have ended it.
+**Cost.** Such a node stops sooner than its heap would have ended it. At first it also [stopped nodes with sound disks](bug-sound-disk-passes-for-slow.md).
 
 **Test.** `TrendStoreTest.samplesThatWaitForASlowDiskStopTheNodeBeforeTheyFillItsHeap`.

@@ -1,14 +1,26 @@
-"""An event that never expires can be taken after a pause, and only once. With --control there is no pause."""
+"""An event that never expires can be taken after a pause, and only once. With --control there is no pause.
 
-from rig.case import CONTROL, until, verdict
+With --expiring the event has an hour to live. With --in-the-pause it occurs during the pause.
+"""
+
+import time
+
+from rig.case import CONTROL, until, variant, verdict, within
 from rig.cluster import Cluster, site
 
-with Cluster(site({"h/bell": ("h/gw", ["press,event,number,,,,never", "led,actuator,number,,,0"])}, "bag h/notes\n"), coordinators=1) as c:
-    c.sense("h/bell", "press", 7)
-    until("the event", lambda: ["press", 7] in c.bag("h/bell"))
+points = ["press,event,number,,,," + ("3600" if variant("expiring") else "never"), "led,actuator,number,,,0"]
+with Cluster(site({"h/bell": ("h/gw", points)}, "bag h/notes\n"), coordinators=1) as c:
+    is_waiting = lambda: ["press", 7] in c.bag("h/bell")
+    if CONTROL or not variant("in-the-pause"):
+        c.sense("h/bell", "press", 7)
+        until("the event", is_waiting)
     if not CONTROL:
         c.rouse("pause", "h", "--why", "a drill")
+        if variant("in-the-pause"):
+            c.sense("h/bell", "press", 7)
+            time.sleep(5)
         c.rouse("resume", "h")
     until("the join", lambda: c.txn('put h/bell ("led", 1)').get("outcome") == "committed")
+    within(5, is_waiting)
     outcomes = [c.txn('get h/bell ("press", 7)').get("outcome") for _ in range(2)]
-    verdict(outcomes == ["committed", "aborted"], "one get commits", f"two gets gave {outcomes}")
+    verdict(outcomes == ["committed", "aborted"], "one get commits", f"two gets gave {outcomes}. " + c.rouse("alarms", check=False)[1])

@@ -31,6 +31,7 @@ final class DiskAlarms {
     private final Disk disk;
     private final Executor background;
     private final Map<String, Shortage> shortages = new TreeMap<>();
+    private final Map<String, Heartbeat> lastHeard = new TreeMap<>();
     private volatile Disk.Space own = new Disk.Space(0, 0);
     private volatile Map<String, List<Alarm>> byBuilding = Map.of();
     private volatile Set<String> shortOfSpace = Set.of();
@@ -91,6 +92,12 @@ final class DiskAlarms {
     /** A node that falls silent keeps its alarm, since the full disk may be what stopped it. */
     private void review() {
         Directory directory = hostedGroups.directory();
+        for (Seat seat : directory.getCoordinatorsList()) {
+            Heartbeat beat = hostedGroups.heartbeat(seat.getNode());
+            if (beat != null) {
+                lastHeard.put(seat.getNode(), beat);
+            }
+        }
         heard().forEach(usage -> shortages.compute(usage.node(), (node, before) -> judge(usage, before)));
         shortages.keySet().removeIf(node -> directory.getCoordinatorsList().stream()
                 .noneMatch(seat -> seat.getNode().equals(node)));
@@ -118,17 +125,25 @@ final class DiskAlarms {
         }
     }
 
-    /** Equal disks fill together, and then none has a record to spare. */
+    /**
+     * Equal disks fill together, and then none has a record to spare. A member that is down counts as it was last heard, since the
+     * building then needs this node for its majority.
+     */
     private boolean isKeptByOthers(String group) {
         List<String> members = hostedGroups.members(group);
-        long keepers = members.stream()
-                .filter(node -> !node.equals(hostedGroups.self()) && !shortOfSpace.contains(node))
-                .map(hostedGroups::heartbeat)
-                .filter(beat -> beat != null
-                        && beat.getDiskTotalMib() > 0
-                        && !beat.getCopyingList().contains(group))
-                .count();
-        return keepers > 0 && 2 * keepers >= members.size();
+        List<String> keepers = members.stream()
+                .filter(node -> !node.equals(hostedGroups.self()) && keeps(node, group))
+                .toList();
+        return 2 * keepers.size() >= members.size()
+                && keepers.stream().anyMatch(node -> hostedGroups.heartbeat(node) != null);
+    }
+
+    private boolean keeps(String node, String group) {
+        Heartbeat beat = lastHeard.get(node);
+        return beat != null
+                && beat.getDiskTotalMib() > 0
+                && !shortOfSpace.contains(node)
+                && !beat.getCopyingList().contains(group);
     }
 
     private @Nullable Shortage judge(DiskUsage usage, @Nullable Shortage before) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.messages.proto.AuditPage;
@@ -129,6 +130,24 @@ class ProvenRecordsTest {
         assertThat(ask(site, trend).getNotFound()).contains("no trend").doesNotContain("missing");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false, true", "1, true, false", "2, false, false"})
+    void aMemberThatIsDownCountsAsAKeeperIfItHadRoomAndAnotherIsUp(int down, boolean wasFull, boolean givesUp) {
+        TestOperator site = worked(3);
+        SimulatedDisk disk = site.cluster.disk(1);
+        List<String> trends =
+                disk.list().stream().filter(file -> file.startsWith("trends-")).toList();
+        if (wasFull) {
+            nearlyFill(site, site.cluster.disk(3));
+        }
+        Stream.of(3, 2).limit(down).forEach(site::kill);
+        site.waitS(30);
+
+        nearlyFill(site, disk);
+
+        assertThat(!disk.list().containsAll(trends)).as("trends were given up").isEqualTo(givesUp);
+    }
+
     @Test
     void disksThatFillTogetherGiveUpNothing() {
         TestOperator site = worked(3);
@@ -188,6 +207,13 @@ class ProvenRecordsTest {
         }
         site.waitS(30);
         return site;
+    }
+
+    private static void nearlyFill(TestOperator site, SimulatedDisk disk) {
+        disk.append(Disk.Lane.BULK, "other", List.of(ByteBuffer.allocate(40 << 20)), failure -> {});
+        site.waitS(1);
+        disk.setCapacityBytes(disk.usedBytes() + (900 << 10));
+        site.waitS(120);
     }
 
     private static void cutOff(TestOperator site, int leader) {

@@ -70,6 +70,8 @@ final class TestCluster {
 
     /** How far the nodes' date and time are ahead. */
     long wallAheadUs;
+    /** How much further some nodes' are. */
+    final Map<String, Long> ownWallAheadUs = new HashMap<>();
 
     /** When the certificates expire that every node has seen. */
     final Map<String, Instant> certificateExpiries = new HashMap<>();
@@ -331,7 +333,7 @@ final class TestCluster {
         @Override
         public long wallUs() {
             throwIfPlanted();
-            return clock.wallUs() + wallAheadUs;
+            return clock.wallUs() + wallAheadUs + ownWallAheadUs.getOrDefault(name, 0L);
         }
 
         @Override

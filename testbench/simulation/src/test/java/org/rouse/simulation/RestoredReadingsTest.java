@@ -9,14 +9,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault;
 
 /** What a backup says of the room is no news of it. A single quote stands for a double one. */
@@ -65,6 +68,26 @@ class RestoredReadingsTest {
         upset(restores ? shop.backUp() : new byte[0]);
 
         assertThat(shop.tuples("b1/notes")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "restored-aggregate-repeats-unmarked", failsWith = "the doubt after a failover")
+    void aRepeatOnAnAggregateIsMarkedThoughItsLeaderFailsBeforeTheCommit() {
+        apply("rule r; priority safety; when; " + TOTAL + "; do; put b1/lamp ('on', 1); put b1/notes (1); end");
+        sense(800);
+        shop.restore(shop.backUp());
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Fault.Action.JAM, true);
+        shop.resume();
+        assertThat(shop.tuples("b1/notes")).hasSize(1);
+
+        shop.restartLeaderOf("b1");
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Fault.Action.JAM, false);
+        shop.pass(600);
+
+        assertThat(shop.tuples("b1/notes")).hasSize(2);
+        assertThat(lastFiring().getMayBeRepeat())
+                .as("the doubt after a failover")
+                .isTrue();
     }
 
     @ParameterizedTest

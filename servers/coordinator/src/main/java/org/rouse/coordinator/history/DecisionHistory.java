@@ -190,7 +190,7 @@ public final class DecisionHistory {
         unwritten.clear();
         unwrittenBytes = 0;
         writing.add(packed.block);
-        backlog.add(heapBytes(packed.block));
+        backlog.add(heapBytes(packed.block), loop.nowUs());
         packing.add(packed);
         if (packing.size() > MOST_PACKING) {
             append(packing.remove());

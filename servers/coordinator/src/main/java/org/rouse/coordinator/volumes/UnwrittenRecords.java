@@ -1,7 +1,6 @@
 package org.rouse.coordinator.volumes;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -11,27 +10,42 @@ import java.util.function.Consumer;
 public final class UnwrittenRecords {
     private static final int PARTS_OF_THE_HEAP = 4;
 
+    /** A replay gives records faster than a sound disk takes them, but not for long. */
+    private static final long SLOW_AFTER_US = 3_000_000;
+
     private final Consumer<String> fatal;
-    private final AtomicLong bytes = new AtomicLong();
-    private final AtomicBoolean hasStopped = new AtomicBoolean();
-    private volatile long mostBytes = Long.MAX_VALUE;
+    /** When each batch came. They share one lane of the disk, so the oldest goes first. */
+    private final ArrayDeque<Long> addedUs = new ArrayDeque<>();
+
+    private long bytes;
+    private boolean hasStopped;
+    private long mostBytes = Long.MAX_VALUE;
 
     public UnwrittenRecords(Consumer<String> fatal) {
         this.fatal = fatal;
     }
 
-    public void fitTo(long heapBytes) {
+    public synchronized void fitTo(long heapBytes) {
         mostBytes = heapBytes / PARTS_OF_THE_HEAP;
     }
 
-    public void add(long more) {
-        if (bytes.addAndGet(more) > mostBytes && hasStopped.compareAndSet(false, true)) {
-            fatal.accept("the disk is so slow that " + (mostBytes >> 20)
-                    + " MiB of records wait for it; replace the disk or give this node more heap, then start it again");
+    public void add(long batchBytes, long nowUs) {
+        long mostMib;
+        synchronized (this) {
+            bytes += batchBytes;
+            addedUs.add(nowUs);
+            if (hasStopped || bytes <= mostBytes || nowUs - addedUs.element() < SLOW_AFTER_US) {
+                return;
+            }
+            hasStopped = true;
+            mostMib = mostBytes >> 20;
         }
+        fatal.accept("the disk is so slow that " + mostMib
+                + " MiB of records wait for it; replace the disk or give this node more heap, then start it again");
     }
 
-    public void remove(long written) {
-        bytes.addAndGet(-written);
+    public synchronized void remove(long batchBytes) {
+        bytes -= batchBytes;
+        addedUs.poll();
     }
 }

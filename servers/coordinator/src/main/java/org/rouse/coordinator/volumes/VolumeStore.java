@@ -29,6 +29,7 @@ import org.rouse.platform.Loop;
  */
 public final class VolumeStore<T> {
     private static final int MOST_WAITING = 1 << 16;
+    private static final long MOST_WAITING_BYTES = 8 << 20;
 
     private final VolumeFormat<T> format;
     private final Loop loop;
@@ -50,6 +51,7 @@ public final class VolumeStore<T> {
     /** How many of the waiting records are of those entries. The rest are of the one that is being applied. */
     private int settled;
 
+    private long waitingBytes;
     private long firstSteadyUs;
     private long steadyUs;
     private long aheadUs;
@@ -100,6 +102,7 @@ public final class VolumeStore<T> {
 
     public void add(T record) {
         waiting.add(record);
+        waitingBytes += format.heapBytes(record);
     }
 
     /** The records of every entry up to this one have been added. */
@@ -109,14 +112,15 @@ public final class VolumeStore<T> {
             List<T> ofThisEntry = new ArrayList<>(newest);
             newest.clear();
             endBatch();
-            waiting = ofThisEntry;
+            waitingBytes = 0;
+            ofThisEntry.forEach(this::add);
             range.setEpoch(epoch);
         }
         firstSteadyUs = range.getLast() == range.getAfter() ? entrySteadyUs : firstSteadyUs;
         steadyUs = entrySteadyUs;
         range.setLast(index);
         settled = waiting.size();
-        if (waiting.size() >= MOST_WAITING) {
+        if (waiting.size() >= MOST_WAITING || waitingBytes >= MOST_WAITING_BYTES) {
             endBatch();
         }
     }
@@ -294,8 +298,9 @@ public final class VolumeStore<T> {
                 waiting,
                 waiting.stream().mapToLong(format::heapBytes).sum(),
                 expired);
-        host.unwritten().add(batch.heapBytes);
+        host.unwritten().add(batch.heapBytes, loop.nowUs());
         waiting = new ArrayList<>();
+        waitingBytes = 0;
         settled = 0;
         range.setAfter(range.getLast());
         writing.add(batch);

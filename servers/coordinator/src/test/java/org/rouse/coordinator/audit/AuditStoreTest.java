@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.volumes.LoneStore;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -66,6 +67,35 @@ class AuditStoreTest {
             lone.snapshot();
             assertThat(all(AuditQuery.newBuilder())).hasSizeBetween(Math.min(day + 1, 100), 125);
         }
+    }
+
+    /** With no time between them, the entries come as in a replay. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000_000})
+    void largeRecordsBetweenTwoSnapshotsStopNoNodeWithASoundDisk(long apartUs) {
+        for (int entry = 1; entry <= 200; entry++) {
+            lone.apply(List.of(record(entry, "x".repeat(50_000))));
+            lone.clock.advance(apartUs);
+        }
+        lone.clock.advance(1_000_000);
+        int inTheHeap = lone.read(all -> all.unwritten().size());
+        lone.snapshot();
+
+        assertThat(lone.stops).isEmpty();
+        assertThat(inTheHeap).isLessThan(50);
+        assertThat(all(AuditQuery.newBuilder())).hasSize(200);
+    }
+
+    @Test
+    @KnownBug(name = "large-audit-fills-the-heap-at-a-restart", failsWith = "the records in the heap")
+    void aReplayKeepsNoMoreRecordsThanTheHeapHolds() {
+        for (int entry = 1; entry <= 400; entry++) {
+            lone.apply(List.of(record(entry, "x".repeat(50_000))));
+        }
+
+        long bytes = lone.read(all ->
+                all.unwritten().stream().mapToLong(new AuditFormat()::heapBytes).sum());
+        assertThat(bytes).as("the records in the heap").isLessThan(64 << 20);
     }
 
     @Test
