@@ -48,6 +48,9 @@ final class MatchTimeline {
     final WhenTruth truth;
     final boolean isOnOneBag;
 
+    /** When the rule got its present text, if that was under this leader. Older readings are put just after that. */
+    private final long startUs;
+
     private final LeaderContext context;
     private final Watermarks watermarks;
     private final List<Match> matches = new ArrayList<>(2);
@@ -121,6 +124,7 @@ final class MatchTimeline {
             }
         }
         isOnOneBag = byBag.size() == 1;
+        this.startUs = startUs;
         truth = new WhenTruth(rule.when(), tracks);
         horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? LineHistory.EVER_US : startUs;
         for (int index = 0; index < tracks.size(); index++) {
@@ -216,11 +220,16 @@ final class MatchTimeline {
         return isHead(match) ? headBeganUs : match.beginUs;
     }
 
-    /** How long a match that has ended may have lasted, if a guessed time has put off its beginning. Otherwise zero. */
+    /** How long a match that has ended may have lasted, if a guessed time or an edit has put off its beginning. Otherwise zero. */
     long unsqueezedUs(Match match) {
         Long fromUs = ownTimesUs.get(match.beginUs);
         long untilUs = ownTimesUs.getOrDefault(match.endUs, match.endUs);
         return fromUs == null ? 0 : (untilUs == LineHistory.EVER_US ? match.endUs : untilUs) - fromUs;
+    }
+
+    boolean beganBeforeItsRule(Match match) {
+        Long fromUs = ownTimesUs.get(match.beginUs);
+        return fromUs != null && fromUs > LineHistory.EVER_US && fromUs < startUs;
     }
 
     void headBeganAt(long atUs) {
@@ -395,7 +404,7 @@ final class MatchTimeline {
         boolean isGuess = changedUs != null
                 && context.plan().devices().containsKey(sight.changed)
                 && context.state().device(sight.changed).isLooselyDated();
-        if (changedUs != null && changedUs < atUs && followsAGuess && !isGuess) {
+        if (changedUs != null && changedUs < atUs && (followsAGuess || changedUs < startUs) && !isGuess) {
             ownTimesUs.put(atUs, changedUs);
         } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {
             // A guess reaches the present only if the steady clock has missed some time.

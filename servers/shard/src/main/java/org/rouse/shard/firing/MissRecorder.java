@@ -292,7 +292,7 @@ final class MissRecorder {
                         || !timeline.isBlurred(match.beginUs(), match.endUs()));
     }
 
-    /** Whether only a guessed time has made it too short for its timer. */
+    /** Whether only a guessed time or an edit has made it too short for its timer. */
     private boolean isSqueezed(Match match) {
         return dwellUs > 0
                 && match.endUs() - timeline.beganUs(match) < dwellUs
@@ -335,7 +335,10 @@ final class MissRecorder {
                 mayHaveRunOut(crossedWallUs, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
             } else if (!isSure && isSqueezed(match)) {
                 List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
-                failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
+                String why = timeline.beganBeforeItsRule(match)
+                        ? "readings from before its edit came late"
+                        : "a power cut lost the age of a reading";
+                failures.mayHaveMissed(rule, why, guessed, needsRecord);
             } else if (!isSure) {
                 List<String> unknown = bagsOf(track -> track.isBlindAt(match.beginUs() - 1)
                         || track.isBlindAt(match.endUs())

@@ -14,11 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
 
-/** Matches around a pause, most of them with a timer. */
+/** Matches around a pause or an edit, most of them with a timer. */
 class PausedTimersTest {
     private final Path folder;
 
@@ -92,18 +93,71 @@ class PausedTimersTest {
         assertThat(played.attempts("vent")).isEmpty();
     }
 
-    private Stage pausedFrom10To40(String when, boolean failsOver) {
-        Stage stage = new Stage(folder)
+    @ParameterizedTest
+    @CsvSource({"18000, false, 0", "35000, false, 1", "35000, true, 1"})
+    void aLateMatchFromBeforeAnEditIsOnRecordIfItLastedItsTime(int endsMs, boolean failsOver, int records) {
+        assertThat(stories(editedWhileUnheard("", endsMs, failsOver))).hasSize(records);
+    }
+
+    @Test
+    @KnownBug(name = "edit-hides-a-late-timed-match", failsWith = "no-silent-miss")
+    void aLateMatchOnTwoBagsFromBeforeAnEditIsOnRecordUnderTheNextLeader() {
+        String other = "; rd a/y (\"v\", 0)";
+        assertThat(stories(editedWhileUnheard(other, 35_000, true))).hasSize(1);
+    }
+
+    @Test
+    void aLateMatchOnTwoBagsFromBeforeAnEditIsOnRecord() {
+        assertThat(stories(editedWhileUnheard("; rd a/y (\"v\", 0)", 35_000, false)))
+                .hasSize(1);
+    }
+
+    @Test
+    @KnownBug(name = "pause-forgets-a-blind-alternative", failsWith = "once-a-match")
+    void aMatchThatAnUnpoweredAlternativeCarriedIntoAPauseHasNoUnmarkedRepeat() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
+                .fault("at: 10s, do: jam, target: device a/y, for: 46s")
+                .sample(12_000, "a/y", 2, "")
+                .sample(15_700, "a/x", 2, "")
+                .sample(18_100, "a/x", 0, "")
+                .sample(21_100, "a/y", 0, "")
+                .sample(41_400, "a/x", 1, "")
+                .fault("at: 42s, do: kill, target: device a/y, for: 10300ms")
+                .sample(43_600, "a/y", 1, "")
+                .sample(51_600, "a/x", 0, "")
+                .at(54_000, PausedTimersTest::pause)
+                .at(61_000, PausedTimersTest::resume);
+
+        assertThat(stories(stage)).containsOnlyOnce("committed").doesNotContain("missed");
+    }
+
+    private Stage editedWhileUnheard(String alsoWhen, int endsMs, boolean failsOver) {
+        Stage stage = room("when for 16s; rd a/x (\"v\", > 0)" + alsoWhen)
+                .fault("at: 5s, do: jam, target: device a/x, for: 45s")
+                .sample(12_000, "a/x", 1, "")
+                .sample(endsMs, "a/x", 0, "")
+                .at(38_000, this::edit);
+        return failsOver ? stage.fault("at: 41s, do: kill, target: leader a, for: 5s") : stage;
+    }
+
+    private Stage room(String when) {
+        return new Stage(folder)
                 .device("a/x", "sensor", "0")
                 .device("a/y", "sensor", "0")
                 .actuators("a/fan")
-                .rules("rule purge; priority safety; when for 16s; " + when + "; do; put a/fan (\"v\", 80); end")
-                .at(10_000, campus -> {
-                    campus.note(FaultLine.Target.BUILDING, "a", "pause", true);
-                    CompletableFuture<?> unused = orders(campus).pause(List.of("a"), "ann", "a drill");
-                })
+                .rules("rule purge; priority safety; " + when + "; do; put a/fan (\"v\", 80); end");
+    }
+
+    private Stage pausedFrom10To40(String when, boolean failsOver) {
+        Stage stage = room("when for 16s; " + when)
+                .at(10_000, PausedTimersTest::pause)
                 .at(40_000, PausedTimersTest::resume);
         return failsOver ? stage.fault("at: 43s, do: kill, target: leader a, for: 5s") : stage;
+    }
+
+    private static void pause(SimulatedCampus campus) {
+        campus.note(FaultLine.Target.BUILDING, "a", "pause", true);
+        CompletableFuture<?> unused = orders(campus).pause(List.of("a"), "ann", "a drill");
     }
 
     private static void resume(SimulatedCampus campus) {
