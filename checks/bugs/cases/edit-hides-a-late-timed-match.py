@@ -20,5 +20,5 @@ with Cluster(site(DEVICES, RULE), coordinators=1) as cluster:
         cluster.rouse("apply", "site", "--patience=60")
     cluster.start([cluster.gateways["h/gw"]])
     until("the readings", lambda: cluster.bag("h/det") == [["gas", 1]])
-    missed = within(30, lambda: [row.get("detail") for row in cluster.history("h") if row.get("reason") == "missed"])
-    verdict(len(missed) == 1, "one `missed` attempt", missed)
+    attempts = within(30, lambda: [(row["outcome"], row.get("reason"), row.get("detail")) for row in cluster.history("h") if row.get("rule")])
+    verdict(attempts and all(outcome == "aborted" for outcome, *_ in attempts), "an aborted attempt", attempts)
