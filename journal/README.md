@@ -209,9 +209,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A command whose output could not be written exited with 0](bug-history-export-on-a-full-disk-exits-0.md)
 - [Changing members or disks lost the history](bug-history-lost-by-member-add.md)
 - [The history listed lost commits after forcing](bug-history-wrong-after-forcing.md)
+- [A replay of much audit can exhaust the heap](bug-large-audit-fills-the-heap-at-a-restart.md)
 - [A late timed match was silent while its rule waited for a device's health](bug-late-timed-match-in-a-health-wait-is-silent.md)
 - ["May have missed a match" is raised though no detector died (meant)](bug-live-detector-is-called-silent.md)
 - [A power cut took the news of a lost event](bug-lost-event-unreported.md)
+- [Readings that 0.4.0 logged under a wrong date stay hidden](bug-misdated-trends-of-0-4-0-stay-hidden.md)
 - [A missing audit file passes for a whole audit](bug-missing-audit-file-passes-for-whole.md)
 - [One full disk hides trends that others hold](bug-one-full-disk-hides-trends-that-others-hold.md)
 - [An outage made an old reading look new](bug-outage-makes-an-old-reading-look-new.md)
@@ -270,6 +272,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A look-up hides a site that is cut off](bug-key-lookup-hides-a-cut-off-site.md)
 - [A key sent again at `safety` answered with its first try's hold](bug-key-repeated-at-safety.md)
 - [Streams that nobody read filled the heap](bug-large-answers-fill-the-heap.md)
+- [A later hold beats a BACnet write to a higher slot](bug-later-hold-beats-a-bacnet-write.md)
 - [One long name held a node's API for 90 s](bug-long-name-of-marks-freezes-api.md)
 - [Under a locale that the machine lacked, two keys became one](bug-missing-locale-merges-keys.md)
 - [One dead link halved the list of alarms on MQTT](bug-mqtt-alarm-list-halved-after-dead-link.md)
@@ -375,6 +378,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [In a new cluster, a key's pending part showed `applied`](bug-restored-key-shows-applied.md)
 - [A restored mark hid a new fire](bug-restored-mark-hides-a-new-fire.md)
 - [Aggregates and loops moved plant on a backup's readings](bug-restored-reading-moves-plant.md)
+- [A resume ends a hold of a minute or less](bug-resume-ends-a-brief-hold.md)
 - [A slot with more or fewer tokens passed for agreeing](bug-resume-overwrites-slots-that-differ.md)
 - [`resume` passed over a former building that was paused](bug-resume-skips-a-former-building.md)
 - [`resume` went by a comparison of any age](bug-resume-trusts-an-old-comparison.md)
@@ -385,6 +389,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A restore on a slow clock repeated epochs](bug-slow-clock-restore-deafens-devices.md)
 - [A resume can pass over an interlock](bug-unguarded-resume.md)
 - [A reading that nobody heard during a pause was dropped at `resume`](bug-unheard-reading-lost-at-resume.md)
+- [A backup from just after an upgrade can restore other rules](bug-upgraded-backup-gains-a-rule.md)
 
 ### Batteries and pacing
 
@@ -415,6 +420,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A dropped part could show `applied` again](bug-dropped-part-is-forgotten.md)
 - [An emptied BACnet slot refuses a safety stop](bug-emptied-slot-refuses-a-safety-stop.md)
 - [A long hold outlasted its time after a power cut](bug-end-of-a-hold-waits.md)
+- [The end of a hold that was never read back started a stopped fan](bug-end-of-an-unread-hold-starts-a-fan.md)
 - [A brief hold that had ended was listed again](bug-ended-brief-hold-is-listed-again.md)
 - [A brief hold that a power cut had ended stayed listed](bug-ended-brief-hold-stays-listed-and-blocks.md)
 - [A hold that had ended came back](bug-ended-hold-returns.md)
@@ -427,6 +433,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A held stage went on in other bags](bug-held-stage-goes-on-in-other-bags.md)
 - [A held stage split when a device refused](bug-held-stage-splits-when-a-device-refuses.md)
 - [A hold was timed from its proposal](bug-hold-counted-from-proposal.md)
+- [The end of a hold starts a pump against a valve that has lost power](bug-hold-end-starts-a-pump-against-its-valve.md)
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
@@ -457,6 +464,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A release misses a hold that waits after `then`](bug-release-misses-a-hold-after-then.md)
 - [A release that ended nothing read like one that did (fixed)](bug-release-says-applied-but-hold-stays.md)
 - [A shorter hold brought a breach of an interlock forward](bug-replaced-hold-cuts-protection-short.md)
+- [A restless MQTT device keeps a safety rule from firing](bug-restless-equipment-blocks-a-safety-rule.md)
 - [A returned token let a superseded rule undo a safety put](bug-returned-token-undoes-safety-put.md)
 - [0.4 passed an interlock, and was written as 0](bug-rounded-write-breaks-an-interlock.md)
 - [A transaction read a setting's old value after its change had committed](bug-setpoint-reads-stale-after-its-change.md)
@@ -477,6 +485,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A transaction across sites passed queued puts](bug-across-sites-put-passes-queued-puts.md)
 - [Readings inside a band pushed a match out of a rule's memory](bug-band-on-a-busy-sensor-forgets-a-match.md)
 - [A chained firing committed ahead of its match](bug-chained-firing-commits-in-next-match.md)
+- [A client trusts a revoked coordinator though it could reach another](bug-client-asks-too-few-witnesses.md)
 - [A failover made a gas alarm pass for a repeated minute](bug-clock-rule-forgotten-at-failover.md)
 - [A small setback brought the night back for the day](bug-clock-set-back-night-all-day.md)
 - [A code that an `if` tests hid under another's alarm](bug-code-tested-by-if-hides-under-another.md)
@@ -487,6 +496,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
+- [An edit hides a timed match whose readings come late](bug-edit-hides-a-late-timed-match.md)
 - [An edit made a match of late readings](bug-edit-makes-a-match-of-late-readings.md)
 - [A rule on an event and a second line missed a match in silence](bug-event-with-a-second-line-is-missed-in-silence.md)
 - [An expired badge opened its door after a power cut](bug-expired-badge-opens-door-after-power-cut.md)
@@ -495,11 +505,16 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A commit took an expired event](bug-expired-event-is-taken.md)
 - [A match that had committed was also recorded as missed](bug-false-miss-after-failover.md)
 - [Another building's event expired with no record](bug-far-event-expires-unrecorded.md)
+- [A gateway's fast clock stalled the rules of other cells](bug-fast-gateway-clock-stalls-other-cells.md)
+- [With one coordinator down, a filling disk cost the majority](bug-filling-disk-stops-the-last-majority.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
 - [A device's first join can raise a false "may have missed"](bug-first-join-raises-a-false-doubt.md)
+- [Another writer's value is erased with a hold](bug-foreign-write-before-read-back-is-erased.md)
 - [A fraction is written as a state](bug-fraction-is-written-as-a-state.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
 - [A full disk deletes records before their time](bug-full-disk-deletes-records.md)
+- [A gateway kept a directory that its cluster had lost](bug-gateway-clings-to-a-lost-directory.md)
+- [After an uptime had run over, a gateway's restart started a fan](bug-gateway-restart-after-a-wrap-starts-a-fan.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
 - [A rule keeps ending with `budget` long after the last fault](bug-held-back.md)
 - [A hung disk leaves a restarted controller's slots empty](bug-hung-disk-leaves-slots-empty.md)
@@ -511,9 +526,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
 - [A device with a lost cluster's later epoch stayed deaf for good](bug-later-epoch-locks-a-device-out.md)
 - [Tokens that were lent in turn kept a `when for` from firing](bug-lent-token-restarts-a-timer.md)
+- [A long cut in the middle of a move stops a rule, and then repeats it](bug-long-cut-repeats-a-moved-rule.md)
 - [A line that many tuples fit goes by the order of arrival](bug-many-tuples-go-by-arrival.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
+- [New equipment joined as overridden](bug-new-equipment-joins-as-overridden.md)
 - [A new request beside a reading counts as a returned token](bug-new-request-is-superseded.md)
 - [A tuple inherited another's `when for` timer](bug-next-tuple-inherits-a-when-for-timer.md)
 - [A room that is known by a number hides under another's alarm (open)](bug-numbered-room-hides-under-another.md)
@@ -524,6 +541,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One late match was recorded as missed twice](bug-one-late-match-is-missed-twice.md)
 - [One line's reading met another line that had found nothing](bug-one-line-stands-in-for-another.md)
 - [After an outage, an older safety put in another building ends a waiting match](bug-outage-supersedes-a-newer-match.md)
+- [Two hangs of a disk that overlap mislead the judge of plant rooms](bug-overlapping-hangs-mislead-the-judge.md)
+- [A change at the panel after an unread restart is written over](bug-panel-change-after-a-restart-is-overwritten.md)
+- [A match that an unheard alternative carried into a pause fires again](bug-pause-forgets-a-blind-alternative.md)
 - [A pause swallowed safety matches](bug-pause-loses-safety-matches.md)
 - [A paused building fed its readings without their dates](bug-paused-building-feeds-undated-readings.md)
 - [An event was superseded for waiting behind an older one](bug-queued-event-is-superseded.md)
@@ -531,6 +551,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Some rare histories of a room got a wrong record](bug-rare-histories-get-a-wrong-record.md)
 - [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
 - [A device that joins again drops its events](bug-rejoin-drops-events.md)
+- [A ward's release of several holds ended none](bug-release-by-alias-ends-nothing.md)
 - [A repeated `token create` brought back a revoked token](bug-repeated-token-create-undoes-a-revoke.md)
 - [Large answers to small transactions filled the heap](bug-repeats-of-a-large-answer-fill-the-heap.md)
 - [A reset left a schedule's exceptions](bug-reset-keeps-exceptions.md)
@@ -550,6 +571,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A sign-out reported success while its session worked at a site](bug-sign-out-hides-a-cut-off-site.md)
 - [Records queued without bound for a slow disk](bug-slow-disk-queues-records.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
+- [A coordinator stopped for a slow disk that was sound](bug-sound-disk-passes-for-slow.md)
+- [Stopping a pump that waited for its interlock started plant](bug-stop-of-a-waiting-pump-starts-plant.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
 - [A rule's first firing is marked as a possible repeat](bug-superseded-match-passes-for-a-firing.md)
 - [A rule with `then` falls behind its events](bug-then-falls-behind.md)
@@ -645,6 +668,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [After coordinators came back on old disks, a gateway took its own write for an override](bug-resume-takes-own-write-for-override.md)
 - [On a slow disk, edited equipment never came back](bug-slow-gateway-disk-locks-out-edited-equipment.md)
 - [A computed value locked a fan out](bug-small-rounding-locks-equipment-out.md)
+- [An uptime that runs over unread starts a stopped fan](bug-unread-wrap-restarts-a-stopped-fan.md)
+- [A write that never reached the gateway's disk starts a stopped fan again](bug-unsaved-write-restarts-a-stopped-fan.md)
 - [An override that nobody saw was written over](bug-unseen-override-is-written-over.md)
 - [A gateway with wired equipment kept its cell when its radio died](bug-wired-cell-keeps-a-dead-radio.md)
 - [Wired sensors used up their cell's ration of samples](bug-wired-samples-starve-a-cell.md)
@@ -787,6 +812,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A part became pending on hardware that never voted](bug-rename-onto-a-promised-name.md)
 - [A rename made a dead device healthy](bug-rename-revives-a-dead-device.md)
 - [A pending part showed applied after a rename](bug-rename-shows-applied.md)
+- [A drive that gets a new name and address at once is written its initial values](bug-rename-with-a-new-address-writes-initial.md)
 - [A renamed building's history and alarms vanished](bug-renamed-building-loses-history.md)
 - [A unit that was put back under another name lost its last command](bug-renamed-device-put-back-loses-its-command.md)
 - [A disabled rule with a `hold` fired when it was renamed](bug-renamed-hold-rule-escapes-disable.md)

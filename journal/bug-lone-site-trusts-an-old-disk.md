@@ -16,8 +16,10 @@ A lone voter does not lead against the word of its building's gateway, if that h
 | Asking the devices | They know part numbers, and nothing of a store bag's commits. |
 
 **What no fix can do.** No gateway that knows of the move is heard: each is down, on 0.4.0, or has lost its disk too. In one run the coordinator's disk is its latest, and the clinic must serve. In the other it is from before the move.
-Disk and messages are the same in both, so it serves after 3 s, until a gateway or the line tells it otherwise.
+Disk and messages are the same in both, so it serves after 4.5 s, until a gateway or the line tells it otherwise.
 
-**Cost.** One small file at each gateway, written when the directory changes. After a building has left a lone site, two messages a second from each of its gateways. No start takes longer.
+**Cost.** One small file at each gateway, written when the directory changes. After a building has left a lone site, two messages a second from each of its gateways.
+
+**The wait was 3 s at first.** On an overloaded machine the case once took the token twice, 0.6 s before the gateway was heard. A wait of 8 s broke the 5 s in which a coordinator must be back, so a gateway that takes over 4.5 s still comes too late.
 
 **Tests.** `GatewayAsWitnessTest`, `DirectoryMemoryTest`, `checks/bugs/run lone-site-trusts-an-old-disk`.

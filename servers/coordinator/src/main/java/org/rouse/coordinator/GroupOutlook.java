@@ -18,6 +18,9 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     /** How long a site's only coordinator tries its line before it takes that for down. */
     private static final long TRYING_THE_LINE_US = 3_000_000;
 
+    /** After a power cut its gateways start with it, and a slow one takes longer to connect. A start has 5 s. */
+    private static final long AWAITING_A_GATEWAY_US = 4_500_000;
+
     @Override
     public String againstFounding() {
         PeerSurvey census = node.peers().census();
@@ -100,7 +103,9 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
         if (witnesses.size() <= 1
                 && !group.placement().getSite().isEmpty()
                 && !isInTouchWithTheCatalog(census)
-                && !node.peers().hasListenedFor(TRYING_THE_LINE_US)) {
+                && !node.peers()
+                        .hasListenedFor(
+                                node.departures().hasHeardAGateway() ? TRYING_THE_LINE_US : AWAITING_A_GATEWAY_US)) {
             return LISTENING;
         }
         node.peers().visit(witnesses);

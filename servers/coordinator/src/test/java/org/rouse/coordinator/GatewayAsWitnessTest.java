@@ -52,6 +52,17 @@ class GatewayAsWitnessTest {
     }
 
     @Test
+    void itCommitsNothingBeforeTheWordOfAGatewayThatTakesFourSecondsToConnect() {
+        clinic.operator.waitS(3.5);
+        var answer = clinic.cluster.submit(4, "b1", "early", "put b1/notes (1)");
+        clinic.operator.waitS(0.5);
+
+        tell(newest);
+
+        assertThat(TestOperator.isCommitted(clinic.cluster.await(answer))).isFalse();
+    }
+
+    @Test
     void theWordOfAnotherClusterOrOfAnOlderDirectoryStopsNothing() {
         clinic.operator.waitS(1);
         tell(newest.toBuilder().setCluster(newest.getCluster() + 2).build());

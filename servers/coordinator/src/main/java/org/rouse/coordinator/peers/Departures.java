@@ -13,6 +13,8 @@ public final class Departures {
     private final Consumer<String> onWord;
     private final Map<String, Departure> byBuilding = new ConcurrentHashMap<>();
 
+    private volatile boolean hasHeardAGateway;
+
     /** It is {@code complete} if this node is no member any more. */
     public record Departure(String gateway, boolean complete) {}
 
@@ -24,6 +26,15 @@ public final class Departures {
 
     public @Nullable Departure of(String building) {
         return byBuilding.get(building);
+    }
+
+    /** Whether some gateway has been in touch for long enough to have said what it knows. */
+    public boolean hasHeardAGateway() {
+        return hasHeardAGateway;
+    }
+
+    void heardAGatewayOut() {
+        hasHeardAGateway = true;
     }
 
     void note(String gateway, ShardMembers shard) {

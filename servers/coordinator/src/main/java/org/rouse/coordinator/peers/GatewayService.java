@@ -17,14 +17,20 @@ import org.rouse.platform.Transport;
 
 /** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
 public final class GatewayService {
+    /** A gateway that knows of a departure says so twice a second. */
+    private static final long HEARD_OUT_AFTER_US = 1_000_000;
+
+    private final Loop loop;
     private final GuardedTransport transport;
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
     private final Departures departures;
     private final BooleanSupplier isLatest;
+    private boolean wasAsked;
     private Directory directory = Directory.getDefaultInstance();
 
     public GatewayService(Loop loop, GuardedTransport transport, Departures departures, BooleanSupplier isLatest) {
+        this.loop = loop;
         this.isLatest = isLatest;
         this.departures = departures;
         this.transport = transport;
@@ -48,6 +54,10 @@ public final class GatewayService {
         try {
             AskDirectory ask = AskDirectory.parseFrom(message);
             hear(gateway, ask.getNewest());
+            if (!wasAsked) {
+                wasAsked = true;
+                loop.after(HEARD_OUT_AFTER_US, departures::heardAGatewayOut);
+            }
             if (directory.getSiteVersion() > 0 && directory.getVersion() > ask.getVersion()) {
                 transport.send(
                         gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
