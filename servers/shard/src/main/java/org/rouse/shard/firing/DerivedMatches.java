@@ -76,7 +76,7 @@ final class DerivedMatches {
 
     /** Before the trigger acts. */
     void observe(MatchTimeline.Sight sight) {
-        trigger.held.observe(sight, trigger.taken);
+        trigger.held.observe(sight, trigger.taken, trigger.firings.watermarks.lateByUs(sight.changed()));
         if (timedTuples != null
                 && timedTuples.endsMatch(timeline, sight, trigger.held.servedUs(), trigger.context.steadyUs())) {
             history.cut();

@@ -75,6 +75,9 @@ final class HeldMatches {
     /** Nobody knows which tokens the bags had before this time. */
     private long forgottenUntilUs = Long.MIN_VALUE;
 
+    /** The earliest time of the event that this review follows, if that may be dated late. */
+    private long lateEventUs = Long.MAX_VALUE;
+
     private QueuedTuples passedOver = NOTHING;
     private @Nullable Wait wait;
     private boolean wasHeld;
@@ -164,17 +167,27 @@ final class HeldMatches {
         if (wait == null || !wait.events.equals(match.events())) {
             // A safety commit may itself take the foremost event. Those behind it are older than that commit.
             long latestUs = wait != null && isOvertaken ? wait.sinceUs : context.steadyUs();
-            wait = new Wait(Math.min(sinceUs, latestUs), match.events());
+            wait = new Wait(Math.min(Math.min(sinceUs, lateEventUs), latestUs), match.events());
             // The news of the match may have come late.
             commanded.forEach(this::isOvertakenAt);
         }
     }
 
-    /** Dates the events that have come. */
-    void observe(MatchTimeline.Sight sight, List<String> taken) {
+    /**
+     * Dates the events that have come.
+     *
+     * @param lateByUs by how much the change may be dated too late
+     */
+    void observe(MatchTimeline.Sight sight, List<String> taken, long lateByUs) {
+        Long changedUs = sight.changedUs();
+        Long earliestUs = changedUs == null ? null : Long.valueOf(changedUs - lateByUs);
+        if (earliestUs != null && lateByUs > 0 && taken.contains(sight.changed())) {
+            queuedUs = earliestUs;
+            lateEventUs = earliestUs;
+        }
         for (String bag : commanded.isEmpty() ? List.<String>of() : taken) {
             if (mayBeADevice.test(bag)) {
-                dates.follow(bag, bag.equals(sight.changed()) ? sight.changedUs() : null);
+                dates.follow(bag, bag.equals(sight.changed()) ? earliestUs : null);
             }
         }
     }
@@ -249,6 +262,7 @@ final class HeldMatches {
 
     void noteQueued(@Nullable Long atUs) {
         queuedUs = atUs;
+        lateEventUs = Long.MAX_VALUE;
     }
 
     /** Ends a review. */

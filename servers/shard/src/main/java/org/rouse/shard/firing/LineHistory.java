@@ -326,9 +326,11 @@ final class LineHistory {
         boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
+        long earliestUs = fromUs - last().lateByUs;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
         if (isBlind) {
-            blindFromUs = fromUs < blindUntilUs + MatchTimeline.BLUR_US ? Math.min(blindFromUs, fromUs) : fromUs;
+            blindFromUs =
+                    fromUs < blindUntilUs + MatchTimeline.BLUR_US ? Math.min(blindFromUs, earliestUs) : earliestUs;
             blindUntilUs = untilUs;
         }
         unrenewed = isBlind && mayHold(last()) ? readings() : null;
@@ -336,13 +338,17 @@ final class LineHistory {
     }
 
     /**
-     * If the step at this time is among the first readings after a blind time, the room may have been so since that began. Otherwise
-     * this gives {@link Long#MAX_VALUE}.
+     * If the step at this time is among the first readings after a blind time, the room may have been so since that began. One
+     * that was kept through a blind time may be dated late. Otherwise this gives {@link Long#MAX_VALUE}.
      */
     long blindSinceUs(long stepUs) {
-        return stepsAt(stepUs) && stepUs >= blindUntilUs && stepUs < blindUntilUs + MatchTimeline.BLUR_US
-                ? blindFromUs
-                : Long.MAX_VALUE;
+        if (!stepsAt(stepUs)) {
+            return Long.MAX_VALUE;
+        }
+        Step step = at(stepUs);
+        boolean isAmongTheFirst = stepUs >= blindUntilUs && stepUs < blindUntilUs + MatchTimeline.BLUR_US;
+        return Math.min(
+                isAmongTheFirst ? blindFromUs : Long.MAX_VALUE, step.mayBeLate() ? step.earliestUs() : Long.MAX_VALUE);
     }
 
     /** Asked as its device joins, which is logged before the first reading. Of another building's device only the bag is known. */

@@ -130,7 +130,9 @@ final class DeviceFacts {
                 sample.hasAfterPreviousMs() || (sample.getKind() != Sample.Kind.BOOT && !device.expiries.isEmpty());
         device.sampledUs = sampled.getTakenSteadyUs();
         device.looselyDated = sample.hasAfterPreviousMs();
-        device.lateByUs = sample.getMayBeOlderMs() * 1_000L;
+        // A date that is counted on from before an outage leaves that out, unlike one that is counted back.
+        long leftOutUs = state.factVersion >= 5 && device.looselyDated ? device.outageUs : 0;
+        device.lateByUs = (sample.getMayBeOlderMs() + leftOutUs / 1_000) * 1_000L;
         if (state.factVersion < 3) {
             long unseenUs = lostCount ? device.outageUs : 0;
             device.expiries.replaceAll((id, atUs) -> atUs - unseenUs);
@@ -141,7 +143,7 @@ final class DeviceFacts {
         }
         if (state.factVersion >= 4 || (state.factVersion == 3 && !device.looselyDated)) {
             state.shardBags.feed().dateFact(device.sampledUs);
-            state.shardBags.feed().doubtDate(sample.getMayBeOlderMs());
+            state.shardBags.feed().doubtDate((int) Math.min(device.lateByUs / 1_000, Integer.MAX_VALUE));
         }
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {
@@ -344,7 +346,7 @@ final class DeviceFacts {
             state.devices.values().forEach(device -> device.untimedOutage = true);
         } else if (byUs > 0 || tookOver.getAfterOutage()) {
             for (DeviceState device : state.devices.values()) {
-                device.outageUs += Math.max(1, byUs);
+                device.outageUs += Math.max(1, state.factVersion >= 5 ? tookOver.getOutageByDateUs() : byUs);
                 device.holds = state.factVersion < 3 ? device.holds.olderBy(byUs) : device.holds;
             }
         }

@@ -222,6 +222,24 @@ class OlderThanSafetyTest {
         assertThat(played.moves("a/gas")).as("the moves of the gas").containsOnly(0L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"rd, a/grill", "rd, b/grill", "get, a/grill", "get, b/grill"})
+    void aSampleThatIsKeptThroughARestartAndAnOutageMakesNoNewerMatch(String verb, String grill) {
+        Stage stage = verb.equals("get")
+                ? kitchen("a/gas").eventForGood(grill)
+                : kitchen("a/gas").device(grill, "sensor", "0");
+        Played played = stage.rules(lines("rule cook; when; " + verb + " " + grill
+                        + " ('v', 1); do; put a/fan ('v', 80); put a/gas ('v', 1); end"))
+                .fault("at: 4s, do: jam, target: device " + grill + ", for: 20s")
+                .sample(15_000, grill, 1, "")
+                .fault("at: 17s, do: kill, target: device " + grill + ", for: 40s")
+                .fault("at: 30s, do: kill, target: coordinators, for: 15s")
+                .play(120);
+
+        assertThat(played.moves("a/gas")).as("the moves of the gas").doesNotContain(1L);
+        assertThat(played.attempts("cook")).map(Played::story).contains("superseded");
+    }
+
     /** The hob goes on while the token is there, but is heard only when that is out on loan. */
     private Stage withALentToken(String gas, String readings) {
         return kitchen(gas)
