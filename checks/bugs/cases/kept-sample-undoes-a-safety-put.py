@@ -42,5 +42,5 @@ if not CONTROL:
 lab.spawn("devices", "devices", "site", "--data", "flash", "--radio", lab.radio, "--show", show=True)
 gateway("kitchen")
 opened = lambda: '("open", 1)' in str(lab.acts("h/gas"))
-until("the rule's decision", lambda: opened() or "superseded" in str(lab.call("GET", "/v1/history")))
+until("the rule's decision", lambda: opened() or "superseded" in lab.run("history", quiet=True))
 verdict(not opened(), "a match from before a safety put does not undo it", f"the gas did {lab.acts('h/gas')}")
