@@ -159,6 +159,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A CI that uses its machine](parallel-ci.md)
 - [Checks that do not share the guards' mistakes](checks-of-the-plant.md)
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
+- [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 
 ### Measuring
 
@@ -437,6 +438,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A wrong clock ended every long hold](bug-hold-ends-early.md)
 - [`holds --release` stopped halfway](bug-holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](bug-interlock-broken-without-a-commit.md)
+- [A sample that was kept through a power cut undid a safety put](bug-kept-sample-undoes-a-safety-put.md)
 - [A boot that was logged late took a live brief hold off the lists](bug-late-boot-unlists-a-hold.md)
 - [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
 - [A returned token opened the gas, if the reading beside it had come late](bug-late-reading-and-returned-token.md)

@@ -1,5 +1,7 @@
 # The first hunt and fixes after 0.4.0
 
+[The second hunt](second-hunt-after-0.4.0.md) has what became of these.
+
 ## Still open
 
 [Known issues](../docs/reference/known-issues.md) lists every open bug. These come first.
