@@ -20,5 +20,7 @@ with Cluster(site(DEVICES, RULE), coordinators=1) as cluster:
         cluster.rouse("apply", "site", "--patience=60")
     cluster.start([cluster.gateways["h/gw"]])
     until("the readings", lambda: cluster.bag("h/det") == [["gas", 1]])
-    attempts = within(30, lambda: [(row["outcome"], row.get("reason"), row.get("detail")) for row in cluster.history("h") if row.get("rule")])
-    verdict(attempts and all(outcome == "aborted" for outcome, *_ in attempts), "an aborted attempt", attempts)
+    is_told = within(30, lambda: any((alarm["kind"], alarm["subject"]) == ("missed", "leak") for alarm in cluster.buildings()[0]["alarms"]))
+    attempts = [(row["outcome"], row.get("reason"), row.get("detail")) for row in cluster.history("h") if row.get("rule")]
+    is_recorded = attempts and all(outcome == "aborted" for outcome, *_ in attempts) and [row[1] for row in attempts].count("missed") <= 1
+    verdict(is_told and is_recorded, "the alarm `missed`, and an aborted attempt", (is_told, attempts))

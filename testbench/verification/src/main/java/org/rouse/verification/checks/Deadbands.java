@@ -73,11 +73,18 @@ final class Deadbands {
 
     /** A reading beyond the deadband lay between the two. It was numbered and reported, but had no room behind a lock. */
     private static boolean leftBetween(DeviceHistory device, DeviceLine before, DeviceLine after, BigDecimal deadband) {
+        List<DeviceLine> between = device.samples(DeviceHistory.point(after.tuple())).stream()
+                .filter(sample -> sample.row() > before.row() && sample.row() < after.row())
+                .dropWhile(sample -> areClose(before, sample, deadband))
+                .toList();
         return device.unpublishedBetween(before.id(), after.id()) > 0
-                && device.samples(DeviceHistory.point(after.tuple())).stream()
-                        .anyMatch(sample -> sample.row() > before.row()
-                                && sample.row() < after.row()
-                                && !areClose(sample, after, deadband));
+                && between.stream()
+                        .anyMatch(sample -> !areClose(sample, after, deadband) && isLockedAt(device, sample.atUs()));
+    }
+
+    private static boolean isLockedAt(DeviceHistory device, long atUs) {
+        return device.locks().stream()
+                .anyMatch(lock -> lock.taken().atUs() <= atUs && atUs <= lock.endUs(Long.MAX_VALUE));
     }
 
     /** A device that has lost its flash publishes the room's reading afresh. */

@@ -2,6 +2,7 @@ package org.rouse.verification.checks;
 
 import java.util.regex.Pattern;
 import org.rouse.record.RecordLine;
+import org.rouse.rules.Names;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
@@ -41,14 +42,25 @@ final class DroppedParts {
 
     /** When an alarm about the commit's part on the device was first acknowledged from this time on. */
     long acknowledgedUs(Commit commit, String device, long fromUs) {
-        Pattern name =
-                Pattern.compile("part of " + Pattern.quote(commit.attempt().txn()) + "[ ,]");
+        Pattern name = partOf(commit);
         return history.record().extras(RecordLine.Acknowledged.class).stream()
                 .filter(line -> line.kind().equals(KIND) && line.subject().equals(device) && line.atUs() >= fromUs)
                 .filter(line -> name.matcher(line.text()).find())
                 .mapToLong(RecordLine.Acknowledged::atUs)
                 .min()
                 .orElse(Spans.FOREVER_US);
+    }
+
+    /** Whether the device's building has told its alarms, and none is about the commit's part there. */
+    boolean surelyLacksAlarm(Commit commit, String device) {
+        return alarms.answered(Names.building(device))
+                && alarms.ofKind(KIND).keySet().stream()
+                        .noneMatch(alarm -> alarm.subject().equals(device)
+                                && partOf(commit).matcher(alarm.text()).find());
+    }
+
+    private static Pattern partOf(Commit commit) {
+        return Pattern.compile("part of " + Pattern.quote(commit.attempt().txn()) + "[ ,]");
     }
 
     private static boolean isAbout(CommittedPart part, String subject, String text) {

@@ -200,14 +200,14 @@ final class MatchTiming {
         while (at > 0 && pattern.fits(requireNonNull(publishes.get(at - 1).tuple()))) {
             at--;
         }
-        return originOf(device, publishes.subList(at, publishes.size()));
+        return originOf(device, publishes.subList(at, publishes.size()), pattern);
     }
 
     /**
      * The first of these publishes, or its sample. A device that joins again after a pause publishes what it has kept once more, in order and
-     * without rows. Each of those is taken for the latest sample that it can be.
+     * without rows. Each of those is taken for the latest sample that it can be, unless one that does not fit came since.
      */
-    private static DeviceLine originOf(DeviceHistory device, List<DeviceLine> publishes) {
+    private static DeviceLine originOf(DeviceHistory device, List<DeviceLine> publishes, Pattern pattern) {
         DeviceLine first = publishes.get(0);
         if (device.restores().stream().skip(1).noneMatch(restore -> restore.atUs() == first.atUs())) {
             return first;
@@ -218,6 +218,9 @@ final class MatchTiming {
         List<DeviceLine> samples = device.samples(DeviceHistory.point(first.tuple()));
         int left = kept.size();
         for (int at = DeviceHistory.countUpTo(samples, first.atUs()) - 1; at >= 0 && left > 0; at--) {
+            if (!pattern.fits(requireNonNull(samples.get(at).tuple()))) {
+                break;
+            }
             if (Objects.equals(samples.get(at).tuple(), kept.get(left - 1).tuple()) && --left == 0) {
                 return samples.get(at);
             }

@@ -158,6 +158,13 @@ final class ThenOrder {
             Write counter = fate.superseder;
             if (counter != null && isCountered(commit, fate.op, counter) && haltsItsStage(commit, fate.op, stage)) {
                 halts.add(new Halt(counter, acknowledgedUs(commit, counter)));
+                if (dropped.surelyLacksAlarm(commit, counter.op.bag())
+                        && history.outages().ofShards().longestGapUs(counter.commit.decidedUs(), history.endUs())
+                                > PATIENCE_US) {
+                    findings.add(
+                            "a stage waits for an alarm about " + counter.op.bag() + " that was never raised",
+                            commit.attempt());
+                }
             }
         }
         halts.sort(comparingLong(Halt::fromUs));
