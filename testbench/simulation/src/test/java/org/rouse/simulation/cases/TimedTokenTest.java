@@ -57,7 +57,7 @@ class TimedTokenTest {
                         lines("put a/open (1)" + "; put a/pool ('token')".repeat(oneIsOut ? 1 : 2)));
         for (int second = oneIsOut ? 4 : 3; second <= 20; second++) {
             stage.request(
-                    second * 1_000,
+                    second * 1_000L,
                     "k" + second,
                     NORMAL,
                     lines((second % 2 == 0 ? "put" : "get") + " a/pool ('token')"));
