@@ -46,6 +46,8 @@ No check of the simulation asks whether a rule's alarm lasts. Six planted bugs s
 
 No independent test has tried the fixes that these tests made themselves, nor the longer wait of a site's only coordinator.
 
+An independent review of the changed checks found new excuses in `then-order`, `deadband`, `match-timing` and the case edit-hides-a-late-timed-match. All four were tightened, though with no spoiled records of their own and no second review.
+
 ## Runs of the promise checks
 
 | code | run | result |
@@ -55,6 +57,7 @@ No independent test has tried the fixes that these tests made themselves, nor th
 | `233151ba` | Seed 7102 again, to get its stack | Passed. Nothing was done to mend it. |
 | Three builds in between | `checks/independent`: seed 74105 with `--every-fault --clocks --lasting`, seed 61003 with the drill `dead-detector` restored, and one more | 51, 55 and 51 passed; none failed |
 | `caa394e2` | In CI, on an overloaded machine | 51 of 51. The case lone-site-trusts-an-old-disk **took a token twice.** |
+| `8a822cf7` | The test of the core, seed 7104, 28 faults | Passed, and caught 11 of 11 spoiled records |
 
 ## Cost
 

@@ -404,7 +404,11 @@ final class MatchTimeline {
         boolean isGuess = changedUs != null
                 && context.plan().devices().containsKey(sight.changed)
                 && context.state().device(sight.changed).isLooselyDated();
-        if (changedUs != null && changedUs < atUs && (followsAGuess || changedUs < startUs) && !isGuess) {
+        // A schedule's span that a step of the clock has passed over is dated back too, though no time has passed.
+        boolean predatesTheRule = changedUs != null
+                && changedUs < startUs
+                && !context.plan().stores().contains(sight.changed);
+        if (changedUs != null && changedUs < atUs && (followsAGuess || predatesTheRule) && !isGuess) {
             ownTimesUs.put(atUs, changedUs);
         } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {
             // A guess reaches the present only if the steady clock has missed some time.
