@@ -17,6 +17,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.shard.cells.Cells;
@@ -44,6 +45,7 @@ import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Proposals;
+import org.rouse.shard.leading.RequestTurns;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.leading.StaleVotes;
@@ -73,6 +75,9 @@ import org.rouse.shard.state.ShardState;
  * it would another shard's, through {@link ShardSender} and {@link #fromShard}.
  */
 final class ShardLeader {
+    /** Less than its asker waits. */
+    private static final long READ_PATIENCE_US = 3_000_000;
+
     private final LeaderContext context;
     private final Transport transport;
     private final ShardSender peers;
@@ -91,6 +96,7 @@ final class ShardLeader {
     private final RevocationGuard revocations;
     private final Submissions submissions;
     private final Reads reads;
+    private final RequestTurns readTurns;
     private final LeaderHealth health;
     private final Explainer explainer;
     private final Inspector inspector;
@@ -160,6 +166,7 @@ final class ShardLeader {
         renameGuard = new RenameGuard(context, host, planSwitch);
         handovers = new Handovers(context, peers, cells);
         reads = new Reads(context);
+        readTurns = new RequestTurns(loop, context.agenda());
         explainer = new Explainer(context, participant, home, committedState.recent());
         inspector = new Inspector(context, participant, firings, cells);
         errorContainment = new ErrorContainment(context, host, peers, home, firings);
@@ -298,9 +305,20 @@ final class ShardLeader {
 
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
+        Runnable work = () -> errorContainment.serve(
+                request, reply, () -> context.obey(request.getOrderId(), () -> serve(request, reply)));
         context.agenda()
-                .run(() -> errorContainment.serve(
-                        request, reply, () -> context.obey(request.getOrderId(), () -> serve(request, reply))));
+                .run(
+                        switch (request.getKindCase()) {
+                            case READ, DUMP, INSPECT, EXPLAIN, ACTIONS ->
+                                () -> readTurns.take(
+                                        Urgency.NORMAL,
+                                        READ_PATIENCE_US,
+                                        work,
+                                        () -> reply.accept(Replies.unavailable("too many reads are waiting in "
+                                                + context.building() + "; ask again")));
+                            default -> work;
+                        });
     }
 
     /** Gives an empty reply once it is proved that no later leader had been elected at the call. */
@@ -430,7 +448,7 @@ final class ShardLeader {
                 followUps.heard(message.getSettled(), message.getWaitingList());
             }
             case SHIPMENT -> parcels.receive(building, message.getShipment());
-            case RECEIPT -> home.parcels().received(building, message.getReceipt());
+            case RECEIPT -> home.parcels().received(building, message.getReceipt(), message.getIsFull());
             case FOLLOW -> bagFeeds.follow(building, message.getFollow());
             case FEED -> bagFeeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());

@@ -28,6 +28,7 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
@@ -36,6 +37,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.state.HeapLimits;
 import org.rouse.tuples.Tuple;
@@ -69,7 +71,16 @@ final class TestCampus implements ShardHost {
     private final Map<String, TestLog> logs = new HashMap<>();
     private final Map<String, TestGateway> gateways = new HashMap<>();
     HeapLimits heapLimits = HeapLimits.of(Long.MAX_VALUE);
+    SiteMap sites = SiteMap.FLAT;
     long betweenShardsUs = 300;
+
+    /** How far each look at a shard's clock moves it on, as if work took time. Timers take no notice. */
+    long usAClockRead;
+
+    private long workedUs;
+
+    /** Whether the nodes know how long the way between them is, as real ones do. */
+    boolean measuresDelays;
 
     /** The size of the largest message that one shard has sent another. */
     int mostBetweenShardsBytes;
@@ -231,12 +242,13 @@ final class TestCampus implements ShardHost {
         return new Loop() {
             @Override
             public long nowUs() {
-                return shardClock.nowUs();
+                workedUs += usAClockRead;
+                return shardClock.nowUs() + workedUs;
             }
 
             @Override
             public long wallUs() {
-                return shardClock.wallUs() + suspendedUs;
+                return shardClock.wallUs() + workedUs + suspendedUs;
             }
 
             @Override
@@ -284,6 +296,13 @@ final class TestCampus implements ShardHost {
             }
 
             @Override
+            public Delays delays(String other) {
+                return measuresDelays && logs.containsKey(other) && !other.equals(node)
+                        ? new Delays(2 * betweenShardsUs, 0)
+                        : Delays.NONE;
+            }
+
+            @Override
             public void listen(String mailbox, Loop loop, Receiver receiver) {
                 mailboxes.put(
                         node + " " + mailbox,
@@ -317,6 +336,11 @@ final class TestCampus implements ShardHost {
     @Override
     public int clusterVersion() {
         return clusterVersion;
+    }
+
+    @Override
+    public SiteMap siteMap() {
+        return sites;
     }
 
     @Override

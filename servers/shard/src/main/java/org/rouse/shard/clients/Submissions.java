@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -44,6 +45,7 @@ import org.rouse.shard.home.TransactionSpec;
 import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.leading.RequestTurns;
 import org.rouse.shard.participant.PendingParts;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
@@ -64,12 +66,16 @@ public final class Submissions {
     private static final int MOST_WAITING_ON_A_KEY = 16;
     private static final int MOST_WAITING_FOR_THE_DISK = 1_024;
 
+    /** What a round on the radio needs. */
+    private static final long LEAST_LEFT_US = 1_000_000;
+
     private final LeaderContext context;
     private final Home home;
     private final RevocationGuard revocations;
     private final KeyBook keys;
     private final Executor diskReader;
     private final KeyRoom room;
+    private final RequestTurns turns;
     private final Map<String, Running> running = new LinkedHashMap<>();
 
     private final Map<HomeTransaction, Warrant> undecided = new LinkedHashMap<>();
@@ -96,6 +102,7 @@ public final class Submissions {
         this.home = home;
         this.keys = keys;
         room = new KeyRoom(context, keys, hasDiskRoom);
+        turns = new RequestTurns(context.loop(), context.agenda());
     }
 
     public void submit(Submit submit, Warrant warrant, Consumer<ShardReply> reply) {
@@ -186,7 +193,7 @@ public final class Submissions {
                         Reason.INVALID,
                         "these lines have met an internal error, and are set aside until its alarm is acknowledged");
             } else {
-                context.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause()));
+                startInTurn(submit, warrant, client);
             }
         }
     }
@@ -245,10 +252,27 @@ public final class Submissions {
         }
     }
 
-    private void start(Submit submit, Warrant warrant, Decided cause) {
-        Duration deadline = submit.getDeadlineMs() == 0
+    private void startInTurn(Submit submit, Warrant warrant, ErrorSource.Client client) {
+        long cameUs = context.steadyUs();
+        long deadlineUs = Math.min(deadlineOf(submit).toMillis(), Limits.DEADLINE.toMillis()) * 1000;
+        turns.take(
+                submit.getUrgency(),
+                deadlineUs - Math.min(LEAST_LEFT_US, deadlineUs / 2),
+                () -> context.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause(), cameUs)),
+                () -> refuse(
+                        client.cause(),
+                        Reason.OVERLOAD,
+                        "the leader of " + context.building() + " has more requests than it has time for"));
+    }
+
+    private static Duration deadlineOf(Submit submit) {
+        return submit.getDeadlineMs() == 0
                 ? Limits.DEFAULT_DEADLINE
                 : Duration.ofMillis(Integer.toUnsignedLong(submit.getDeadlineMs()));
+    }
+
+    private void start(Submit submit, Warrant warrant, Decided cause, long cameUs) {
+        Duration deadline = deadlineOf(submit);
         List<Line> lines;
         try {
             lines = RuleText.parseLinesOf(
@@ -290,7 +314,7 @@ public final class Submissions {
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + context.building());
         } else {
-            Asker owner = new Asker(submit, warrant, lines.get(lines.size() - 1));
+            Asker owner = new Asker(submit, warrant, lines.get(lines.size() - 1), cameUs);
             HomeTransaction begun = home.begin(
                     new TransactionSpec(
                             new Program(List.of(), SettingResets.completed(context.state(), submit.getSetting(), lines))
@@ -299,8 +323,9 @@ public final class Submissions {
                                             && !RuleText.isWithoutVotes(submit.getLines())),
                             Map.of(),
                             submit.getUrgency(),
-                            deadline,
-                            context.loop().wallUs(),
+                            deadline.minusNanos(
+                                    Math.min(deadline.toNanos() / 10 * 9, (context.steadyUs() - cameUs) * 1000)),
+                            context.wallUs(cameUs),
                             cause,
                             owner),
                     null);
@@ -316,12 +341,19 @@ public final class Submissions {
         private final Submit submit;
         private final Warrant warrant;
         private final Line last;
+        private final HeldUp since;
         private @Nullable HomeTransaction transaction;
 
-        Asker(Submit submit, Warrant warrant, Line last) {
+        Asker(Submit submit, Warrant warrant, Line last, long cameUs) {
             this.submit = submit;
             this.warrant = warrant;
             this.last = last;
+            since = HeldUp.newBuilder().setSinceSteadyUs(cameUs).build();
+        }
+
+        @Override
+        public HeldUp heldUp() {
+            return since;
         }
 
         /** One that is out of date already wakes no device. */

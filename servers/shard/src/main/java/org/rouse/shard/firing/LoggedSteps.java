@@ -1,7 +1,6 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,15 +76,18 @@ final class LoggedSteps {
         return step.getUnread() ? Watch.UNREAD : step.getUnobserved() ? Watch.UNFOLLOWED : Watch.OBSERVED;
     }
 
+    /** New tuples come last. Any that stand behind one are logged as if they had left and come again. */
     private static RulePast.Change.Builder change(List<Entry> before, List<Entry> after) {
         RulePast.Change.Builder change = RulePast.Change.newBuilder();
-        Set<Entry> came = new HashSet<>(after);
+        int kept = 0;
         for (int place = 0; place < before.size(); place++) {
-            if (!came.remove(before.get(place))) {
+            if (kept < after.size() && after.get(kept).equals(before.get(place))) {
+                kept++;
+            } else {
                 change.addLeft(Protos.data(before.get(place))).addPlaces(place);
             }
         }
-        came.stream().mapToLong(Entry::id).sorted().forEach(change::addCame);
+        after.subList(kept, after.size()).forEach(came -> change.addCame(came.id()));
         return change;
     }
 

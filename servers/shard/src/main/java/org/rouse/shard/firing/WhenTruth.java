@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
@@ -128,16 +128,12 @@ final class WhenTruth {
 
     private Bags bagsAt(long atUs, Predicate<LineHistory> hidden) {
         return (bag, pattern) -> {
-            Set<Entry> found = new LinkedHashSet<>();
+            // Most searches stop at their first tuple, and a step may have hundreds.
+            Stream<Entry> kept = Stream.empty();
             for (LineHistory track : byBag.getOrDefault(bag, List.of())) {
-                for (Entry entry :
-                        hidden.test(track) ? List.<Entry>of() : track.at(atUs).tuples()) {
-                    if (pattern.fits(entry.tuple())) {
-                        found.add(entry);
-                    }
-                }
+                kept = hidden.test(track) ? kept : Stream.concat(kept, track.at(atUs).tuples().stream());
             }
-            return found.iterator();
+            return kept.filter(entry -> pattern.fits(entry.tuple())).distinct().iterator();
         };
     }
 }

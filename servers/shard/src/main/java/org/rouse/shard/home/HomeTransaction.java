@@ -156,7 +156,7 @@ public final class HomeTransaction {
     }
 
     void start() {
-        context.agenda().start(rank(), own(this::beginRound));
+        context.agenda().start(rank(), work.urgency(), own(this::beginRound));
     }
 
     @Nullable

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Receipt;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.ErrorSource;
@@ -74,8 +75,12 @@ public final class ParcelReceiver {
                     .setDecision(Decision.newBuilder().setFollows(parcel.getStage()))
                     .setReceipt(Receipt.newBuilder().setBuilding(sender).setNumber(parcel.getNumber()))
                     .build();
-            if (parcel.getOpsList().stream().anyMatch(op -> mayYetCome(op.getBag(), sender)) || !mayTake(parcel)) {
+            if (parcel.getOpsList().stream().anyMatch(op -> mayYetCome(op.getBag(), sender)) || isSetAside(parcel)) {
                 break;
+            }
+            if (!hasRoomFor(parcel, sender)) {
+                finish(sender, true);
+                return;
             }
             List<Op> ops = parcel.getOpsList().stream()
                     .map(op -> op.toBuilder()
@@ -85,7 +90,7 @@ public final class ParcelReceiver {
             begin(parcel, ops, cause);
             return;
         }
-        finish(sender);
+        finish(sender, false);
     }
 
     /** An edit that adds the bag may be on its way too, as when a line has just come back. */
@@ -96,14 +101,27 @@ public final class ParcelReceiver {
                 && (sites.version() < sendersVersion || sites.isStoreBag(bag) || removedBags.isWaiting());
     }
 
-    /** A building whose bags are full leaves the parcels with their sender. */
-    private boolean mayTake(Parcel parcel) {
-        return context.heapLimits()
-                        .tuples()
-                        .permits(context.building(), context.state().ownHeapBytes())
-                && (context.quarantine().isEmpty()
-                        || !context.quarantine()
-                                .holds(ErrorSource.stagesOf(parcel.getStage().getTxn())));
+    /**
+     * A building whose bags are full leaves the parcels with their sender. One of {@code safety} may go a quarter further, as at home. Those
+     * ahead of it may use half of that, so they never take all its room.
+     */
+    private boolean hasRoomFor(Parcel parcel, String sender) {
+        long bytes = context.state().ownHeapBytes();
+        long uncounted =
+                parcel.getUrgency() == Urgency.SAFETY ? bytes / 5 : holdsUpSafety(parcel, sender) ? bytes / 9 : 0;
+        return context.heapLimits().tuples().permits(context.building(), bytes - uncounted);
+    }
+
+    private boolean holdsUpSafety(Parcel parcel, String sender) {
+        return parcel.getUrgency() != Urgency.SAFETY
+                && parcel.getNumber()
+                        < requireNonNull(unpacking.get(sender)).shipment.getSafetyNumber();
+    }
+
+    private boolean isSetAside(Parcel parcel) {
+        return !context.quarantine().isEmpty()
+                && context.quarantine()
+                        .holds(ErrorSource.stagesOf(parcel.getStage().getTxn()));
     }
 
     private void begin(Parcel parcel, List<Op> ops, Decided cause) {
@@ -115,9 +133,14 @@ public final class ParcelReceiver {
             }
 
             @Override
+            public boolean ranksFirst() {
+                return holdsUpSafety(parcel, sender);
+            }
+
+            @Override
             public void ended(HomeTransaction transaction, @Nullable Decision decision) {
                 if (decision == null || decision.getOutcome() != Outcome.COMMITTED) {
-                    finish(sender);
+                    finish(sender, false);
                     return;
                 }
                 if (parcel.hasCascade()) {
@@ -140,8 +163,8 @@ public final class ParcelReceiver {
                 null);
     }
 
-    private void finish(String sender) {
-        PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0);
+    private void finish(String sender, boolean isFull) {
+        PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0).setIsFull(isFull);
         for (Parcel parcel : requireNonNull(unpacking.remove(sender)).shipment.getParcelsList()) {
             if (parcel.getNumber() <= context.state().parcels().receivedFrom(sender)) {
                 receipt.setReceipt(parcel.getNumber());

@@ -1,8 +1,11 @@
 package org.rouse.shard.home;
 
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.rouse.messages.proto.Parcel;
@@ -28,8 +31,11 @@ public final class ParcelSender {
     private final Supplier<SiteMap> sites;
     private final Map<String, Awaited> awaited = new TreeMap<>();
 
+    /** The buildings whose last receipt said that their bags are full. */
+    private final Set<String> full = new HashSet<>();
+
     /** A shipment with no receipt. {@code sinceUs} is when the last one came, or the first parcel was sent. */
-    private record Awaited(long sinceUs, long sentUs) {}
+    private record Awaited(long sinceUs, long sentUs, long safetyNumber) {}
 
     ParcelSender(LeaderContext context, ShardSender peers, CommitNotifier deliveries, Supplier<SiteMap> sites) {
         this.sites = sites;
@@ -54,7 +60,19 @@ public final class ParcelSender {
                 .permits(context.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
     }
 
-    public void received(String building, long number) {
+    /** Whether the building is full and a whole shipment waits for it. Any more would stand in the way of a {@code safety} parcel. */
+    boolean isBackedUp(String building) {
+        Collection<Parcel> queued = full.contains(building) ? parcels().queuedFor(building) : List.of();
+        return queued.size() >= MOST_PARCELS
+                || queued.stream().mapToLong(Parcel::getSerializedSize).sum() >= MOST_BYTES;
+    }
+
+    public void received(String building, long number, boolean isFull) {
+        if (isFull) {
+            full.add(building);
+        } else {
+            full.remove(building);
+        }
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
         if (!context.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
             context.log()
@@ -74,8 +92,11 @@ public final class ParcelSender {
         long nowUs = context.steadyUs();
         for (String building : List.copyOf(parcels().buildings())) {
             Awaited last = awaited.get(building);
-            if (last == null || nowUs - last.sentUs >= REPEAT_AFTER_US) {
-                awaited.put(building, new Awaited(last == null ? nowUs : last.sinceUs, nowUs));
+            long safetyNumber = parcels().newestSafetyFor(building);
+            if (last == null
+                    || nowUs - last.sentUs >= REPEAT_AFTER_US
+                    || (full.contains(building) && safetyNumber > last.safetyNumber)) {
+                awaited.put(building, new Awaited(last == null ? nowUs : last.sinceUs, nowUs, safetyNumber));
                 ship(building, last != null);
             }
         }
@@ -107,6 +128,7 @@ public final class ParcelSender {
     private void ship(String building, boolean isRepeat) {
         PeerMessage.Builder message = PeerMessage.newBuilder();
         message.getShipmentBuilder()
+                .setSafetyNumber(parcels().newestSafetyFor(building))
                 .setSiteVersion(
                         Math.max(sites.get().version(), context.plan().source().getVersion()));
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();

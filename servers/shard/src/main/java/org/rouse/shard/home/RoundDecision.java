@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.WatchedWrite;
@@ -61,6 +64,15 @@ final class RoundDecision {
 
     /** Adds the puts at other sites. Returns false if the transaction has had to abort instead. */
     private boolean addFarPuts(List<Op> ops) {
+        for (Line.Put put : script.far().puts()) {
+            String building = Names.building(put.bag());
+            if (transaction.work.urgency() != Urgency.SAFETY && home.parcels.isBackedUp(building)) {
+                fail(
+                        put.bag(),
+                        "the bags of " + building + " are full; take tuples out, or give its coordinators more heap");
+                return false;
+            }
+        }
         String why = "too much of " + home.context.building()
                 + "'s is waiting to reach other sites; mend the line, or give the coordinators more heap";
         try {

@@ -8,6 +8,7 @@ import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.proto.Decided;
@@ -236,7 +237,7 @@ public final class LeaderContext {
         }
     }
 
-    private boolean mayStart() {
-        return halted() == null && log.hasRoom();
+    private boolean mayStart(Urgency urgency) {
+        return halted() == null && log.hasRoomToStart(urgency);
     }
 }

@@ -6,9 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 
 /**
@@ -17,20 +18,23 @@ import org.rouse.platform.Loop;
  * <p>Matches are brought up to date before any other task, so no decision is taken on a match that has ended and no
  * brief match goes unseen. Transactions start last, by rank, once all that the event set off is known.
  *
- * <p>Only so many start before the loop has been through all that waits for it. So an overloaded leader has a backlog of
+ * <p>Only so many start, and for only so long, before the loop has been through all that waits for it. So an overloaded leader has a backlog of
  * transactions that hold nothing and wait by rank, and not one of votes, commits and heartbeats.
  *
  * <p>A firing is cheapest in the event that set it off, while its sensor's vote is at hand. So the backlog does not take that
  * chance from new ones: it gets what they left of the last turn, and a small share in any case. A pressing one never joins it.
+ *
+ * <p>{@code safety} transactions have a queue and a share of each turn to themselves, whatever their rank.
  */
 public final class LeaderTasks {
     private static final int MOST_STARTS_A_TURN = 64;
     private static final int LEAST_OF_THE_BACKLOG_A_TURN = 8;
 
     private final Loop loop;
-    private final BooleanSupplier mayStart;
+    private final Predicate<Urgency> mayStart;
     private final ArrayDeque<Runnable> matches = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final PriorityQueue<Start> safety = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
@@ -39,7 +43,17 @@ public final class LeaderTasks {
         throw new IllegalStateException(error);
     };
     private Runnable onEvent = () -> {};
+    private final TurnBudget safetyTime = new TurnBudget();
+    private final TurnBudget startTime = new TurnBudget();
+    private final TurnBudget backlogTime = new TurnBudget();
+    private final TurnBudget spareTime = new TurnBudget();
+
+    /** What pays for the running task, and since when. A start pays for all that follows from it. */
+    private @Nullable TurnBudget payer;
+
+    private long payerSinceUs;
     private int timers;
+    private int safetyStarted;
     private int started;
     private int backlogShare = MOST_STARTS_A_TURN;
     private boolean turnOpen;
@@ -48,7 +62,7 @@ public final class LeaderTasks {
 
     private record Start(Rank rank, boolean pressing, Runnable task) {}
 
-    LeaderTasks(Loop loop, BooleanSupplier mayStart) {
+    LeaderTasks(Loop loop, Predicate<Urgency> mayStart) {
         this.loop = loop;
         this.mayStart = mayStart;
     }
@@ -149,8 +163,20 @@ public final class LeaderTasks {
         tasks.add(task);
     }
 
-    public void start(Rank rank, Runnable task) {
-        starts.add(new Start(rank, rank.isPressing(loop.wallUs()), task));
+    /** As {@link #soon}, for a task that may be followed by any number of its like. Once those have had their time, it waits for the next turn. */
+    public void whenThereIsTime(Runnable task) {
+        tasks.add(() -> {
+            if (!spareTime.hasTime()) {
+                loop.execute(() -> run(() -> whenThereIsTime(task)));
+                return;
+            }
+            chargeTo(spareTime);
+            task.run();
+        });
+    }
+
+    public void start(Rank rank, Urgency urgency, Runnable task) {
+        (urgency == Urgency.SAFETY ? safety : starts).add(new Start(rank, rank.isPressing(loop.wallUs()), task));
     }
 
     /** For sending what the event has gathered. */
@@ -178,7 +204,8 @@ public final class LeaderTasks {
         if (!tasks.isEmpty()) {
             return tasks.remove();
         }
-        Start start = (starts.isEmpty() && backlog.isEmpty()) || !mayStart.getAsBoolean() ? null : nextStart();
+        chargeTo(null);
+        Start start = nextStart();
         if (start != null) {
             return start.task();
         }
@@ -189,22 +216,58 @@ public final class LeaderTasks {
     }
 
     private @Nullable Start nextStart() {
-        if (!turnOpen) {
-            turnOpen = true;
-            loop.execute(() -> run(this::endTurn));
+        if (!safety.isEmpty() && mayStart.test(Urgency.SAFETY)) {
+            openTurn();
+            if (safetyStarted < MOST_STARTS_A_TURN && safetyTime.hasTime()) {
+                safetyStarted++;
+                started++;
+                chargeTo(safetyTime);
+                return safety.remove();
+            }
         }
-        if (!starts.isEmpty() && started < MOST_STARTS_A_TURN) {
+        if ((starts.isEmpty() && backlog.isEmpty()) || !mayStart.test(Urgency.NORMAL)) {
+            return null;
+        }
+        openTurn();
+        if (!starts.isEmpty() && started < MOST_STARTS_A_TURN && startTime.hasTime()) {
             started++;
+            chargeTo(startTime);
             return starts.remove();
         }
-        if (!backlog.isEmpty() && backlogShare > 0) {
+        if (!backlog.isEmpty() && backlogShare > 0 && backlogTime.hasTime()) {
             backlogShare--;
+            chargeTo(backlogTime);
             return backlog.remove();
         }
         return null;
     }
 
+    private void chargeTo(@Nullable TurnBudget next) {
+        if (payer == null && next == null) {
+            return;
+        }
+        long nowUs = loop.nowUs();
+        if (payer != null && nowUs > payerSinceUs) {
+            payer.spend(nowUs - payerSinceUs);
+            openTurn();
+        }
+        payer = next;
+        payerSinceUs = nowUs;
+    }
+
+    private void openTurn() {
+        if (!turnOpen) {
+            turnOpen = true;
+            loop.execute(() -> run(this::endTurn));
+        }
+    }
+
     private void endTurn() {
+        safetyTime.renew();
+        startTime.renew();
+        backlogTime.renew();
+        spareTime.renew();
+        safetyStarted = 0;
         backlogShare = Math.max(LEAST_OF_THE_BACKLOG_A_TURN, MOST_STARTS_A_TURN - started);
         started = 0;
         turnOpen = false;

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -29,6 +30,11 @@ public final class Proposals {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
+    /** Transactions of more than this are limited by their bytes too. */
+    private static final int BULKY_BYTES = 8 << 10;
+
+    private static final int MOST_UNCOMMITTED_BULK_BYTES = 512 << 10;
+
     private final LeaderContext context;
     private final Proposer proposer;
     private final IntSupplier clusterVersion;
@@ -40,6 +46,7 @@ public final class Proposals {
     private long leastPeriodUs;
     private long quickestCommitUs = NEVER;
     private int uncommittedFacts;
+    private long uncommittedBulkBytes;
     private long proposedUs;
     private long timedUntilUs = Long.MIN_VALUE;
     private List<StaleVote> justStale = List.of();
@@ -52,6 +59,7 @@ public final class Proposals {
     private static final class Batch {
         final LogEntry.Builder entry = LogEntry.newBuilder();
         final List<Runnable> waiting = new ArrayList<>();
+        long bulkBytes;
         long periodUs = NEVER;
         /** A busy leader proposes it later than this. */
         long dueUs = NEVER;
@@ -218,6 +226,7 @@ public final class Proposals {
             batch.waiting.get(index).run();
         }
         uncommittedFacts -= batch.entry.getFactsCount();
+        uncommittedBulkBytes -= batch.bulkBytes;
         proposed.removeFirst();
         Invariants.check(
                 !proposed.isEmpty() || uncommittedFacts == open.entry.getFactsCount(),
@@ -237,7 +246,18 @@ public final class Proposals {
         return uncommittedFacts < MOST_UNCOMMITTED_FACTS;
     }
 
+    /** A {@code safety} commit waits for all that is in the log before it, so lesser work leaves that short. */
+    public boolean hasRoomToStart(Urgency urgency) {
+        return urgency == Urgency.SAFETY
+                ? uncommittedFacts < 2 * MOST_UNCOMMITTED_FACTS
+                : hasRoom() && uncommittedBulkBytes < MOST_UNCOMMITTED_BULK_BYTES;
+    }
+
     private void add(Fact fact) {
+        if ((fact.hasDecided() || fact.hasPrepared()) && fact.getSerializedSize() > BULKY_BYTES) {
+            open.bulkBytes += fact.getSerializedSize();
+            uncommittedBulkBytes += fact.getSerializedSize();
+        }
         open.entry.addFacts(fact);
         uncommittedFacts++;
         context.state().apply(fact, version, listener);

@@ -29,6 +29,8 @@ import org.rouse.shard.state.Lists;
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
+ *
+ * <p>A {@code safety} branch passes the lesser ones in a queue even if they are older, as they are once it has waited for a tuple.
  */
 final class Admission {
     private static final long PATIENCE_WITH_RADIO_US = 300_000;
@@ -52,6 +54,9 @@ final class Admission {
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
     private final Map<String, TreeSet<Branch>> queues = new HashMap<>();
+
+    /** The {@code safety} branches of each queue. */
+    private final Map<String, TreeSet<Branch>> safetyQueues = new HashMap<>();
 
     Admission(
             LeaderContext context,
@@ -84,15 +89,28 @@ final class Admission {
             branch.patience = null;
         }
         for (String bag : queues.isEmpty() ? Set.<String>of() : branch.unboundBags()) {
-            TreeSet<Branch> queue = queues.get(bag);
-            if (queue != null && queue.remove(branch)) {
-                if (queue.isEmpty()) {
-                    queues.remove(bag);
-                }
+            dequeue(safetyQueues, bag, branch);
+            if (dequeue(queues, bag, branch)) {
                 freed(bag);
             }
         }
         branch.unbound = List.of();
+    }
+
+    private static void enqueue(Map<String, TreeSet<Branch>> byBag, String bag, Branch branch) {
+        byBag.computeIfAbsent(bag, any -> new TreeSet<>(Comparator.comparing((Branch queued) -> queued.rank)))
+                .add(branch);
+    }
+
+    private static boolean dequeue(Map<String, TreeSet<Branch>> byBag, String bag, Branch branch) {
+        TreeSet<Branch> queue = byBag.get(bag);
+        if (queue == null || !queue.remove(branch)) {
+            return false;
+        }
+        if (queue.isEmpty()) {
+            byBag.remove(bag);
+        }
+        return true;
     }
 
     void voted(BagClaim claim) {
@@ -114,8 +132,18 @@ final class Admission {
 
     /** A claim on the bag was sealed or has gone. */
     void freed(String bag) {
+        if (safetyQueues.containsKey(bag)) {
+            context.agenda().soon(() -> serveSafety(bag));
+        }
         if (queues.containsKey(bag)) {
-            context.agenda().soon(() -> serve(bag, false));
+            context.agenda().whenThereIsTime(() -> serve(bag, false));
+        }
+    }
+
+    private void serveSafety(String bag) {
+        TreeSet<Branch> queue = safetyQueues.get(bag);
+        if (queue != null) {
+            attempt(queue.first());
         }
     }
 
@@ -150,7 +178,7 @@ final class Admission {
         Set<Branch> obstacles = new LinkedHashSet<>();
         boolean passes = false;
         for (String bag : bags) {
-            TreeSet<Branch> queue = queues.get(bag);
+            TreeSet<Branch> queue = (branch.urgency == Urgency.SAFETY ? safetyQueues : queues).get(bag);
             if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.claims.containsKey(bag)) {
                 if (counterBatches.mayPass(branch, queue.first(), bag)) {
                     passes = true;
@@ -191,8 +219,10 @@ final class Admission {
             }
         }
         for (String bag : bags) {
-            queues.computeIfAbsent(bag, any -> new TreeSet<>(Comparator.comparing((Branch queued) -> queued.rank)))
-                    .add(branch);
+            enqueue(queues, bag, branch);
+            if (branch.urgency == Urgency.SAFETY) {
+                enqueue(safetyQueues, bag, branch);
+            }
         }
         branch.behindASearch = obstacles.stream().anyMatch(other -> other.request.getRound() > FEW_ROUNDS);
         contendedBags.queued(branch, obstacles);

@@ -178,7 +178,7 @@ public final class Participant {
                 return;
             }
             if (context.halted() != null
-                    || (isForeign(branch.txn) && !context.log().hasRoom())) {
+                    || (isForeign(branch.txn) && !context.log().hasRoomToStart(request.getUrgency()))) {
                 tell(branch.stop(
                         Progress.Status.UNREADY,
                         Reason.UNREACHABLE,

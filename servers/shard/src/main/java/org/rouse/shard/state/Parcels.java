@@ -20,6 +20,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Receipt;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.Decided;
@@ -41,6 +42,7 @@ public final class Parcels {
     private final Map<Stage, List<Parcel>> held = new LinkedHashMap<>();
     private final Map<String, Map<Stage, Parcel>> queues = new TreeMap<>();
     private final Map<String, Receipt> receipts = new TreeMap<>();
+    private final Map<String, Long> safetyNumbers = new TreeMap<>();
     private long heapBytes;
 
     public boolean isEmpty() {
@@ -73,6 +75,11 @@ public final class Parcels {
     public Collection<Parcel> queuedFor(String building) {
         return Collections.unmodifiableCollection(
                 queues.getOrDefault(building, Map.of()).values());
+    }
+
+    /** The number of the newest {@code safety} parcel that is queued for the building, or zero. */
+    public long newestSafetyFor(String building) {
+        return safetyNumbers.getOrDefault(building, 0L);
     }
 
     /** Whether the building has yet to give its receipt for any of the commit. */
@@ -139,6 +146,8 @@ public final class Parcels {
     }
 
     void delivered(Receipt receipt) {
+        safetyNumbers.computeIfPresent(
+                receipt.getBuilding(), (any, number) -> number > receipt.getNumber() ? number : null);
         Iterator<Parcel> oldest =
                 queues.getOrDefault(receipt.getBuilding(), Map.of()).values().iterator();
         while (oldest.hasNext()) {
@@ -159,6 +168,9 @@ public final class Parcels {
         } else {
             queues.computeIfAbsent(buildingOf(parcel), any -> new LinkedHashMap<>())
                     .put(parcel.getStage(), parcel);
+            if (parcel.getUrgency() == Urgency.SAFETY) {
+                safetyNumbers.put(buildingOf(parcel), parcel.getNumber());
+            }
         }
     }
 
@@ -172,6 +184,7 @@ public final class Parcels {
     void forgetAll() {
         held.clear();
         queues.clear();
+        safetyNumbers.clear();
         heapBytes = 0;
     }
 

@@ -13,14 +13,14 @@ class LeaderTasksTest {
     @Test
     void aBacklogOfTransactionsStartsByRankAndLetsWaitingMessagesThrough() {
         VirtualClock clock = new VirtualClock(0);
-        LeaderTasks agenda = new LeaderTasks(clock, () -> true);
+        LeaderTasks agenda = new LeaderTasks(clock, urgency -> true);
         List<Integer> started = new ArrayList<>();
         List<Integer> startedBeforeTheMessage = new ArrayList<>();
         clock.execute(() -> agenda.run(() -> startedBeforeTheMessage.addAll(started)));
         agenda.run(() -> {
             for (int rank = 1_000; rank > 0; rank--) {
                 int own = rank;
-                agenda.start(new Rank(rank, TxnId.getDefaultInstance()), () -> started.add(own));
+                agenda.start(new Rank(rank, TxnId.getDefaultInstance()), Urgency.NORMAL, () -> started.add(own));
             }
         });
         clock.advance(1);
@@ -31,7 +31,7 @@ class LeaderTasksTest {
     @Test
     void aNewFiringStartsInItsOwnEventWhileABacklogWaits() {
         VirtualClock clock = new VirtualClock(0);
-        LeaderTasks agenda = new LeaderTasks(clock, () -> true);
+        LeaderTasks agenda = new LeaderTasks(clock, urgency -> true);
         List<String> done = new ArrayList<>();
         agenda.run(() -> start(agenda, 1_000, Urgency.NORMAL, () -> done.add("backlog")));
         clock.execute(() -> agenda.run(() -> {
@@ -45,7 +45,7 @@ class LeaderTasksTest {
     @Test
     void aFloodOfNewFiringsStarvesNeitherTheBacklogNorSafety() {
         VirtualClock clock = new VirtualClock(0);
-        LeaderTasks agenda = new LeaderTasks(clock, () -> true);
+        LeaderTasks agenda = new LeaderTasks(clock, urgency -> true);
         List<String> done = new ArrayList<>();
         agenda.run(() -> {
             start(agenda, 200, Urgency.SAFETY, () -> done.add("safety"));
@@ -70,7 +70,7 @@ class LeaderTasksTest {
 
     private static void start(LeaderTasks agenda, int count, Urgency urgency, Runnable task) {
         for (int index = 0; index < count; index++) {
-            agenda.start(Rank.of(0, urgency, TxnId.getDefaultInstance()), task);
+            agenda.start(Rank.of(0, urgency, TxnId.getDefaultInstance()), urgency, task);
         }
     }
 }
