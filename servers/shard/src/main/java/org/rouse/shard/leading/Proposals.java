@@ -35,6 +35,9 @@ public final class Proposals {
 
     private static final int MOST_UNCOMMITTED_BULK_BYTES = 512 << 10;
 
+    /** So many always leave room for other work, however large they are. */
+    private static final int FEWEST_BULKY_TOGETHER = 5;
+
     private final LeaderContext context;
     private final Proposer proposer;
     private final IntSupplier clusterVersion;
@@ -255,8 +258,9 @@ public final class Proposals {
 
     private void add(Fact fact) {
         if ((fact.hasDecided() || fact.hasPrepared()) && fact.getSerializedSize() > BULKY_BYTES) {
-            open.bulkBytes += fact.getSerializedSize();
-            uncommittedBulkBytes += fact.getSerializedSize();
+            int counted = Math.min(fact.getSerializedSize(), MOST_UNCOMMITTED_BULK_BYTES / FEWEST_BULKY_TOGETHER);
+            open.bulkBytes += counted;
+            uncommittedBulkBytes += counted;
         }
         open.entry.addFacts(fact);
         uncommittedFacts++;
