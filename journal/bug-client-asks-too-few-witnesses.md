@@ -4,8 +4,11 @@
 
 **Showed.** `rouse whoami` gave its token to a revoked coordinator when `--server` named only that one, and when the four next to it in the list were down. An honest one was up each time. A thief needs the coordinator's key and address.
 
-**Cause.** The client asks only four neighbours in the list that it was given, and takes 1.5 s of silence for consent.
+**Cause.** The client asked only four neighbours in the list that it was given, and took 1.5 s of silence for consent.
 
-**Open.** No fix was coded. Asking every listed coordinator would cost dozens of handshakes for each command in a health system. Asking the rest in a second round would double the wait at a site whose line is down.
+**Fix.** If none of the four has answered after 0.5 s, it asks all the rest. Asking all at once would cost dozens of handshakes for each command in a health system.
+A client that is given one address, and a browser, have nobody to ask.
 
-**Test.** `checks/bugs/run client-asks-too-few-witnesses`, which is expected to fail.
+**Cost.** Where no other coordinator can be reached and the list has over five, a handshake waits 2 s in place of 1.5.
+
+**Test.** `checks/bugs/run client-asks-too-few-witnesses`.

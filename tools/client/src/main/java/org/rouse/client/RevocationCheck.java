@@ -8,6 +8,7 @@ import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,14 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * Asks a few other coordinators, during a full handshake and so before any token is sent, whether a server's certificate has ended.
+ * Asks other coordinators, during a full handshake and so before any token is sent, whether a server's certificate has ended.
  *
  * <p>A thief at another address may accuse honest servers, so a witness counts only if no other accuses it. A server about which nobody
  * answers is trusted, since a site must work with its line down.
  */
 final class RevocationCheck implements X509TrustManager {
-    private static final int MOST_WITNESSES = 4;
+    private static final int ASKED_FIRST = 4;
+    private static final int ASKS_THE_REST_AFTER_MS = 500;
     private static final int PATIENCE_MS = 1_500;
     private static final int MOST_ANSWER_BYTES = 1 << 20;
 
@@ -59,11 +61,12 @@ final class RevocationCheck implements X509TrustManager {
         unchecked = socketsFor(authority);
     }
 
-    /** The witnesses are the server's neighbours in the list, which often share its site. */
+    /** The first witnesses are the server's neighbours in the list, which often share its site. */
     static SSLSocketFactory sockets(TrustManagerFactory trust, URI server, List<URI> all)
             throws GeneralSecurityException {
         int own = all.indexOf(server);
-        List<URI> witnesses = IntStream.rangeClosed(-MOST_WITNESSES / 2, MOST_WITNESSES / 2)
+        List<URI> witnesses = IntStream.rangeClosed(1, all.size() / 2)
+                .flatMap(step -> IntStream.of(step, -step))
                 .mapToObj(step -> all.get(Math.floorMod(own + step, all.size())))
                 .filter(other -> !other.equals(server) && "https".equals(other.getScheme()))
                 .distinct()
@@ -74,12 +77,7 @@ final class RevocationCheck implements X509TrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
         authority.checkServerTrusted(chain, type);
-        List<CompletableFuture<Optional<Testimony>>> asked = witnesses.stream()
-                .map(witness -> CompletableFuture.supplyAsync(() -> ask(witness), Failover::inBackground)
-                        .completeOnTimeout(Optional.empty(), PATIENCE_MS, TimeUnit.MILLISECONDS))
-                .toList();
-        List<Testimony> heard =
-                asked.stream().flatMap(answer -> answer.join().stream()).toList();
+        List<Testimony> heard = testimonies();
         for (Testimony one : heard) {
             if (one.accuses(chain[0]) && heard.stream().noneMatch(other -> other.accuses(one.witness))) {
                 throw new CertificateException("another coordinator says that its certificate is revoked");
@@ -95,6 +93,28 @@ final class RevocationCheck implements X509TrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return authority.getAcceptedIssuers();
+    }
+
+    /** The rest are asked only if no neighbour answers, since a large cluster has dozens. */
+    private List<Testimony> testimonies() {
+        CompletableFuture<Boolean> anyAnswers = new CompletableFuture<>();
+        List<CompletableFuture<Optional<Testimony>>> asked = new ArrayList<>();
+        witnesses.stream().limit(ASKED_FIRST).map(this::askSoon).forEach(asked::add);
+        CompletableFuture<Boolean> answered = CompletableFuture.allOf(asked.stream()
+                        .map(answer -> answer.thenAccept(said -> said.ifPresent(any -> anyAnswers.complete(true))))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> anyAnswers.getNow(false))
+                .applyToEither(anyAnswers, any -> any)
+                .completeOnTimeout(false, ASKS_THE_REST_AFTER_MS, TimeUnit.MILLISECONDS);
+        if (!answered.join()) {
+            witnesses.stream().skip(ASKED_FIRST).map(this::askSoon).forEach(asked::add);
+        }
+        return asked.stream().flatMap(answer -> answer.join().stream()).toList();
+    }
+
+    private CompletableFuture<Optional<Testimony>> askSoon(URI witness) {
+        return CompletableFuture.supplyAsync(() -> ask(witness), Failover::inBackground)
+                .completeOnTimeout(Optional.empty(), PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 
     private Optional<Testimony> ask(URI witness) {
