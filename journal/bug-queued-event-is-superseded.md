@@ -11,6 +11,8 @@ Comparing them with the command's time was passed over, since a rule's home does
 
 **Test.** `NewerThanSafetyTest#anEventIsServedThoughItWaitedBehindOlderOnes`, of whose twelve cases five failed before.
 
-## Still open
+## After a failover
 
-The log dates only the events of the rule's own building that expire. A new leader takes any other for as old as its queue, and can still supersede it, with a record. The same class has the expected failure.
+The log dated only the events that expire. A new leader took any other for as old as its queue, and superseded it. A logged wait now holds the dates of its foremost 64 events, from cluster version 5.
+One behind those counts as no newer than the last of them, which is the safe side. Logging every date would make each firing's entry grow with its queue.
+`anEventThatNeverExpiresKeepsItsDateThroughAFailover` failed before.

@@ -33,23 +33,13 @@ def supersessions(history):
         causes = [(decided, value) for output in outputs for decided, value in puts[output] if decided <= told + CLOCK_SLACK_S]
         for match in _waiting_matches(history, body, told, used):
             began = history.stimuli[match[0]]["sent"]
-            newer = {value for decided, value in causes if began <= decided + CLOCK_SLACK_S} | _unordered_puts(history, body, match[0], causes)
+            newer = {value for decided, value in causes if began <= decided + CLOCK_SLACK_S}
             if newer - {match[-1][2]}:
                 used.add(match[0])
                 found.ended.update(dict.fromkeys(match, told))
                 found.rightful.add(body["txn"])
                 break
     return found
-
-
-def _unordered_puts(history, body, item, causes):
-    """The values of those that stood in another building when the coordinators went down, while the match already waited."""
-    if body["bag"].partition("/")[0] == item[0].partition("/")[0]:
-        return set()
-    began, told = history.stimuli[item]["sent"], moment(body["decided"])
-    cuts = [o["start"] for o in history.all("outage") if o["of"] == "coordinators" and began - TIMER_SLACK_S <= o["start"] <= told]
-    commands = [c for c in history.commits if not c.follows and any(put[0] == body["bag"] for put in c.items("put"))] if cuts else []
-    return {value for decided, value in causes for cut in cuts if not any(decided < c.decided and c.known < cut for c in commands)}
 
 
 def _safety_puts(history):

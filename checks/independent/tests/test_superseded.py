@@ -66,8 +66,8 @@ class Presses(Case):
             self.supersede(12.1, detail='it was for ("press", 21)')
             self.breaks(*broken)
 
-    def test_an_older_put_counts_only_if_it_stood_in_an_outage_that_the_press_waited_through(self):
-        for start, is_replaced, broken in ((10.5, False, ()), (7, False, FORGOTTEN), (13, False, FORGOTTEN), (10.5, True, FORGOTTEN)):
+    def test_an_older_put_does_not_count_whatever_outage_there_was(self):
+        for start, is_replaced, broken in ((10.5, False, FORGOTTEN), (7, False, FORGOTTEN), (13, False, FORGOTTEN), (10.5, True, FORGOTTEN)):
             self.setUp()
             command(self.story, 6)
             if is_replaced:

@@ -449,6 +449,8 @@ final class ShardLeader {
             }
             case SHIPMENT -> parcels.receive(building, message.getShipment());
             case RECEIPT -> home.parcels().received(building, message.getReceipt(), message.getIsFull());
+            case ASK_SAFETY_AGES -> home.farSafetyDates().answer(building, message.getAskSafetyAges());
+            case SAFETY_AGES -> home.farSafetyDates().heard(building, message.getSafetyAges());
             case FOLLOW -> bagFeeds.follow(building, message.getFollow());
             case FEED -> bagFeeds.feed(building, message);
             case HANDOVER -> handovers.heard(building, message.getHandover());

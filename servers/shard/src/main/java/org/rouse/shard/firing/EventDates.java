@@ -1,11 +1,15 @@
 package org.rouse.shard.firing;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.HeldUp.EventDate;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.QueuedTuples;
@@ -15,7 +19,7 @@ import org.rouse.tuples.IndexedBag;
 
 /**
  * The earliest time at which each of a rule's queued events can have occurred. The log tells it for an event of this building that
- * expires. Any other is dated only by the leader that saw it come.
+ * expires. Any other is dated by the leader that saw it come, which logs the foremost dates with the rule's wait.
  */
 final class EventDates {
     static final long UNKNOWN_US = Long.MIN_VALUE;
@@ -23,14 +27,18 @@ final class EventDates {
     /** A later event counts as no newer than the last that had room. */
     private static final int MOST_A_BAG = 1_024;
 
+    private static final int MOST_LOGGED = 64;
+
     private final LeaderContext context;
+    private final long rule;
     private final Map<String, NavigableMap<Long, Dated>> byPlace = new HashMap<>(0);
     private final Map<String, Long> lastPlaces = new HashMap<>(0);
 
     private record Dated(long id, long atUs) {}
 
-    EventDates(LeaderContext context) {
+    EventDates(LeaderContext context, long rule) {
         this.context = context;
+        this.rule = rule;
     }
 
     /** @param changedUs when the bag's last change happened, if that was a sample */
@@ -56,7 +64,39 @@ final class EventDates {
     long earliestUs(String bag, Entry event) {
         NavigableMap<Long, Dated> dates = byPlace.get(bag);
         Map.Entry<Long, Dated> seen = dates == null ? null : dates.floorEntry(QueuedTuples.place(event.id()));
-        return Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, byItsExpiryUs(bag, event));
+        long earliestUs = Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, byItsExpiryUs(bag, event));
+        for (EventDate date : logged()) {
+            if (date.getBag().equals(bag) && QueuedTuples.place(date.getId()) <= place(event)) {
+                earliestUs = Math.max(earliestUs, date.getSteadyUs());
+            }
+        }
+        return earliestUs;
+    }
+
+    /** What the next leader needs. */
+    List<EventDate> toLog() {
+        Stream<EventDate> seen = byPlace.entrySet().stream().flatMap(bag -> bag.getValue().values().stream()
+                .limit(MOST_LOGGED)
+                .map(dated -> EventDate.newBuilder()
+                        .setBag(bag.getKey())
+                        .setId(dated.id)
+                        .setSteadyUs(dated.atUs)
+                        .build()));
+        return Stream.concat(logged().stream(), seen)
+                .filter(this::isQueued)
+                .distinct()
+                .limit(MOST_LOGGED)
+                .toList();
+    }
+
+    private boolean isQueued(EventDate event) {
+        IndexedBag bag = context.state().shardBags().bag(event.getBag());
+        return bag != null && bag.get(event.getId()) != null;
+    }
+
+    private List<EventDate> logged() {
+        HeldUp wait = context.state().heldUp(rule);
+        return wait == null ? List.of() : wait.getEventDatesList();
     }
 
     private static long place(Entry entry) {

@@ -27,6 +27,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.firing.MatchTimeline.Match;
+import org.rouse.shard.home.FarSafetyDates;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.Lists;
@@ -71,6 +72,10 @@ final class HeldMatches {
     private final List<Line> besideTokens;
 
     private final EventDates dates;
+    private final FarSafetyDates farSafetyDates;
+
+    /** The wait for which the commands in other buildings were last dated. */
+    private @Nullable HeldUp datedFor;
 
     /** Nobody knows which tokens the bags had before this time. */
     private long forgottenUntilUs = Long.MIN_VALUE;
@@ -98,7 +103,8 @@ final class HeldMatches {
     /** The foremost match that has yet to commit. */
     private record Wait(long sinceUs, List<Effect.Take> events) {}
 
-    HeldMatches(LeaderContext context, long id, Rule rule, Predicate<String> mayBeADevice) {
+    HeldMatches(
+            LeaderContext context, long id, Rule rule, Predicate<String> mayBeADevice, FarSafetyDates farSafetyDates) {
         this.context = context;
         this.id = id;
         this.rule = rule;
@@ -113,7 +119,8 @@ final class HeldMatches {
                         !Names.belongsToNoBuilding(bag) && !Names.building(bag).equals(context.building()))
                 .toList();
         besideTokens = besideTokens(rule);
-        dates = new EventDates(context);
+        dates = new EventDates(context, id);
+        this.farSafetyDates = farSafetyDates;
     }
 
     private static List<Line> besideTokens(Rule rule) {
@@ -151,8 +158,12 @@ final class HeldMatches {
 
     /** What its firings tell their branches. */
     HeldUp forFirings() {
-        HeldUp.Builder told =
-                logged().toBuilder().clearWaiting().clearWhy().clearSuperseded().addAllSuperseded(passedOver.queues());
+        HeldUp.Builder told = logged().toBuilder()
+                .clearWaiting()
+                .clearEventDates()
+                .clearWhy()
+                .clearSuperseded()
+                .addAllSuperseded(passedOver.queues());
         if (wait == null) {
             return told.build();
         }
@@ -281,6 +292,24 @@ final class HeldMatches {
             logIfUnlogged();
         }
         isOvertaken = false;
+        logDates();
+    }
+
+    private void logDates() {
+        HeldUp held = context.state().heldUp(id);
+        if (held == null || !held.hasSinceSteadyUs() || context.clusterVersion() < 5) {
+            return;
+        }
+        log(held.toBuilder().clearEventDates().addAllEventDates(dates.toLog()));
+        HeldUp queue = HeldUp.newBuilder()
+                .setSinceSteadyUs(held.getSinceSteadyUs())
+                .addAllWaiting(held.getWaitingList())
+                .build();
+        if (!queue.equals(datedFor) && Lists.any(commandedAbroad, mayBeADevice)) {
+            datedFor = queue;
+            farSafetyDates.seek(
+                    id, commandedAbroad.stream().filter(mayBeADevice).toList());
+        }
     }
 
     void stoppedByAHold() {
@@ -485,7 +514,11 @@ final class HeldMatches {
     }
 
     private static HeldUp.Builder withoutWait(HeldUp.Builder held) {
-        return held.clearSinceSteadyUs().clearCrossedOutage().clearWaiting();
+        return held.clearSinceSteadyUs()
+                .clearCrossedOutage()
+                .clearWaiting()
+                .clearEventDates()
+                .clearFarCommands();
     }
 
     private static Iterator<Entry> tuplesOf(HeldUp.Queue queue, Bags bags) {

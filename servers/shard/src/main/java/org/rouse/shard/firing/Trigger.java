@@ -122,7 +122,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         restoreWait = new RestoreWait(this, context, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
-        held = new HeldMatches(context, id, rule, firings.home.meanings()::mayBeADevice);
+        held = new HeldMatches(context, id, rule, firings.home.meanings()::mayBeADevice, firings.home.farSafetyDates());
         inputs = new WatchedBags(this);
         alarmCauses = new AlarmCauses(context, rule, inputs);
         choice = new ProgramChooser(context, rule, () -> inputs.view(List.of()));

@@ -24,6 +24,7 @@ public final class Home {
     final ShardSender peers;
     final Participant participant;
     final NameResolver meanings;
+    private final FarSafetyDates farSafetyDates;
     final CommitNotifier deliveries;
     final ParcelSender parcels;
     final ChannelTurns turns;
@@ -40,8 +41,13 @@ public final class Home {
         this.participant = participant;
         lateFailures = new LateFailures(context::steadyUs);
         meanings = new NameResolver(context, peers, sites);
+        farSafetyDates = new FarSafetyDates(context, peers);
         deliveries = new CommitNotifier(context, peers);
         parcels = new ParcelSender(context, peers, deliveries, sites);
+    }
+
+    public FarSafetyDates farSafetyDates() {
+        return farSafetyDates;
     }
 
     public NameResolver meanings() {

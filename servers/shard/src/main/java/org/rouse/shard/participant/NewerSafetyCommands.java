@@ -57,6 +57,7 @@ final class NewerSafetyCommands {
                 // Nothing lesser can undo a hold. It only makes stale what another hold has kept from before the
                 // emergency.
                 if (last.getSteadyUs() > branch.startUs
+                        && !wasFoundOlder(last, branch.request.getHeldUp(), context.building())
                         && !(last.getIsHold() && branch.request.getNeverHeld())
                         && !Protos.tuple(last.getTuple()).equals(command)) {
                     return superseded(branch, effect.bag(), last);
@@ -68,6 +69,17 @@ final class NewerSafetyCommands {
             }
         }
         return wait;
+    }
+
+    private static boolean wasFoundOlder(SafetyCommand command, HeldUp wait, String building) {
+        return wait.getCrossedOutage()
+                && wait.getFarCommandsList().stream()
+                                .filter(dated -> dated.getBuilding().equals(building)
+                                        && dated.getTxn().equals(command.getTxn()))
+                                .mapToLong(HeldUp.FarCommand::getSteadyUs)
+                                .max()
+                                .orElse(Long.MAX_VALUE)
+                        <= wait.getSinceSteadyUs();
     }
 
     private static Progress superseded(Branch branch, String device, SafetyCommand by) {

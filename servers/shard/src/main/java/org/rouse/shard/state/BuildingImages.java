@@ -49,12 +49,15 @@ final class BuildingImages {
     }
 
     static HeldUp shifted(HeldUp held, long byUs) {
-        return held.hasSinceSteadyUs()
-                ? held.toBuilder()
-                        .setSinceSteadyUs(held.getSinceSteadyUs() + byUs)
-                        .setCrossedOutage(true)
-                        .build()
-                : held;
+        if (!held.hasSinceSteadyUs()) {
+            return held;
+        }
+        HeldUp.Builder moved = held.toBuilder();
+        moved.getEventDatesBuilderList().forEach(event -> event.setSteadyUs(event.getSteadyUs() + byUs));
+        moved.getFarCommandsBuilderList().forEach(command -> command.setSteadyUs(command.getSteadyUs() + byUs));
+        return moved.setSinceSteadyUs(held.getSinceSteadyUs() + byUs)
+                .setCrossedOutage(true)
+                .build();
     }
 
     private static void addSurpluses(

@@ -415,6 +415,10 @@ public final class DeviceState {
     }
 
     /** The newest {@code safety} command that stands on any of its outputs. */
+    public List<SafetyCommand> safetyCommands() {
+        return safetyCommands;
+    }
+
     public @Nullable SafetyCommand newestSafetyCommand() {
         return safetyCommands.isEmpty() ? null : safetyCommands.get(safetyCommands.size() - 1);
     }

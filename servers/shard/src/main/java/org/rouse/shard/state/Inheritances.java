@@ -53,6 +53,9 @@ public final class Inheritances {
             Stream.concat(moved.getWaitingBuilderList().stream(), moved.getSupersededBuilderList().stream())
                     .filter(queue -> bags.contains(queue.getBag()) && newBags.size() == bags.size())
                     .forEach(queue -> queue.setBag(newBags.get(bags.indexOf(queue.getBag()))));
+            moved.getEventDatesBuilderList().stream()
+                    .filter(event -> bags.contains(event.getBag()) && newBags.size() == bags.size())
+                    .forEach(event -> event.setBag(newBags.get(bags.indexOf(event.getBag()))));
             return moved.build();
         });
         if (inheritance.getRulesCount() > 0) {

@@ -6,14 +6,15 @@ import static org.rouse.rules.Priority.SAFETY;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 /** A safety put shuts the gas at 20 s. Work that begins after that is served, though older work is in its way. */
 class NewerThanSafetyTest {
@@ -52,11 +53,33 @@ class NewerThanSafetyTest {
     }
 
     @Test
-    @KnownBug(name = "queued-event-is-superseded", failsWith = "the moves of the gas")
     void anEventThatNeverExpiresKeepsItsDateThroughAFailover() {
         Stage stage = lastingEvents("b/gas").fault("at: 26s, do: kill, target: leader a, for: 5s");
 
         assertThat(stage.play(90).moves("b/gas")).as("the moves of the gas").endsWith(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/gas, leader a", "b/gas, leader a", "b/gas, leader b", "a/gas, all", "b/gas, all"})
+    void onlyTheEventThatIsNewerThanTheCommandIsServedAfterAFault(String gas, String target) {
+        Stage stage = lastingEvents(gas);
+        for (String each :
+                target.equals("all") ? List.of("coordinator 1", "coordinator 2", "coordinator 3") : List.of(target)) {
+            stage.fault("at: 27s, do: kill, target: " + each + ", for: 3s");
+        }
+
+        assertThat(stage.play(90).moves(gas)).doesNotContain(1L).endsWith(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15000, 0", "19500, 0", "25000, 25100", "25000, 29000", "25000, 60000"})
+    void aMatchThatIsOlderThanACommandInAnotherBuildingStaysSoThroughAnOutage(int matchMs, int againMs) {
+        Stage stage = throughAnOutage("b/gas", matchMs);
+        if (againMs > 0) {
+            stage.request(againMs, "again", SAFETY, lines("put b/gas ('v', 0)"));
+        }
+
+        assertThat(stage.play(100).moves("b/gas")).doesNotContain(1L);
     }
 
     private Stage lastingEvents(String gas) {
@@ -75,22 +98,25 @@ class NewerThanSafetyTest {
     }
 
     @Test
-    @KnownBug(name = "outage-supersedes-a-newer-match", failsWith = "the moves of the gas")
     void aMatchForAnotherBuildingIsServedThoughItWaitedThroughAnOutage() {
         assertServedAfterAnOutage("b/gas");
     }
 
     private void assertServedAfterAnOutage(String gas) {
+        assertThat(throughAnOutage(gas, 25_000).play(100).moves(gas)).endsWith(1L);
+    }
+
+    private Stage throughAnOutage(String gas, int matchMs) {
         Stage stage = kitchen(gas)
                 .rules(lines(
                         "rule cook; when; rd a/hob ('v', 1); do; rd a/notes ('lit'); put " + gas + " ('v', 1); end"))
-                .sample(25_000, "a/hob", 1, "")
+                .sample(matchMs, "a/hob", 1, "")
                 .request(70_000, "light", NORMAL, lines("put a/notes ('lit')"));
         for (int node = 1; node <= 3; node++) {
             stage.fault("at: 30s, do: kill, target: coordinator " + node + ", for: 20s");
         }
 
-        assertThat(stage.play(100).moves(gas)).as("the moves of the gas").endsWith(1L);
+        return stage;
     }
 
     private Stage kitchen(String gas) {
