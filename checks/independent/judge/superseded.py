@@ -9,7 +9,7 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .history import CLOCK_SLACK_S, TIMER_SLACK_S, moment
+from .history import CLOCK_SLACK_S, moment
 from .lines import LINE
 
 NAMED_EVENT = re.compile(r'it was for \("\w+", (\d+)\)')
