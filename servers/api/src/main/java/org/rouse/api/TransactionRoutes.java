@@ -2,7 +2,6 @@ package org.rouse.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -11,9 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -49,8 +45,13 @@ final class TransactionRoutes {
     /** Enough for the most lines on devices, so that no such {@code safety} answer waits for room. */
     private static final int UNRESERVED_SAFETY_BYTES = 256 << 10;
 
-    /** Long lines take turns here, so that they hold up no other request. {@link RequestRoom} bounds those that wait. */
-    private static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true));
+    /** Enough for one honest try, however short the deadline or long the wait. */
+    private static final long LEAST_TRY_MS = 1_000;
+
+    /** Enough for a cold node to parse the longest lines. */
+    private static final long LEAST_PATIENCE_MS = 4_000;
+
+    private static final LongLineParser PARSER = new LongLineParser();
 
     private final Coordinator coordinator;
     private final Metrics metrics;
@@ -132,7 +133,12 @@ final class TransactionRoutes {
         if (lines.length() <= PARSED_AT_ONCE_CHARS || priority == Priority.SAFETY) {
             then.accept(parse.get());
         } else {
-            call.await(CompletableFuture.supplyAsync(parse, PARSER), then);
+            call.await(
+                    PARSER.parse(priority, Math.max(LEAST_PATIENCE_MS, deadlineMs - LEAST_TRY_MS), parse), parsed -> {
+                        long leftMs = deadlineMs - (System.nanoTime() - receivedNs) / 1_000_000;
+                        submit.setDeadlineMs((int) Math.max(Math.min(deadlineMs, LEAST_TRY_MS), leftMs));
+                        then.accept(parsed);
+                    });
         }
     }
 

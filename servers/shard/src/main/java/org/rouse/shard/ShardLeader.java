@@ -431,7 +431,10 @@ final class ShardLeader {
             return;
         }
         switch (message.getKindCase()) {
-            case DESCRIBE -> home.meanings().describe(building, message.getDescribe());
+            case DESCRIBE -> {
+                message.getDescribe().getSoughtList().forEach(participant::expect);
+                home.meanings().describe(building, message.getDescribe());
+            }
             case DESCRIBED -> home.meanings().described(building, message.getDescribed());
             case ADVANCE -> participant.advance(message.getAdvance());
             case PROGRESS -> {

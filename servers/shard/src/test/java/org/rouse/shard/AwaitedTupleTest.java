@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -96,7 +95,6 @@ class AwaitedTupleTest {
     }
 
     @Test
-    @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
     void aSafetyRequestGetsAnAwaitedTupleAtARoundTripOf400Milliseconds() {
         TestCampus campus = new TestCampus();
         campus.betweenShardsUs = 200_000;
@@ -106,6 +104,39 @@ class AwaitedTupleTest {
         campus.pass(5_000);
 
         assertThat(keysCommitted(campus)).as("those that commit").containsExactly("permit", "urgent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300, 700, 1_100})
+    void aSafetyRequestGetsAnAwaitedTupleAndCommitsAtARoundTripOf600Milliseconds(long waitedMs) {
+        TestCampus campus = new TestCampus();
+        campus.betweenShardsUs = 300_000;
+        campus.measuresDelays = true;
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+        campus.pass(waitedMs);
+        offerToRivals(campus, "get b/store (1)", "b/store");
+        campus.pass(5_000);
+
+        assertThat(keysCommitted(campus)).containsExactly("permit", "urgent");
+    }
+
+    @Test
+    void aSafetyRequestGetsAnAwaitedTupleThatComesBehindManyThatItCannotUse() {
+        TestCampus campus = new TestCampus();
+        campus.submit("put b/store (5); ".repeat(300));
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (?n); if ?n * ?n < 2", Urgency.SAFETY);
+        offerToRivals(campus, "get b/store (1)", "b/store");
+
+        assertThat(keysCommitted(campus)).contains("urgent");
+    }
+
+    @Test
+    void aSafetyRequestThatNeverHearsWhatTheBagIsKeepsTheTupleForHalfASecond() {
+        TestCampus campus = new TestCampus();
+        campus.deaf.add("a");
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+
+        assertThat(330 + msUntilARivalHasThePermit(campus)).isBetween(500L, 520L);
     }
 
     private static long msUntilARivalHasThePermit(TestCampus campus) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
@@ -154,7 +153,6 @@ class BusyBagsTest {
     }
 
     @Test
-    @KnownBug(name = "far-else-starves-on-a-changing-reading", failsWith = "while the reading changes")
     void anElseOverTwoBagsOfManyTuplesCommitsThoughASensorInItsGuardKeepsReporting() {
         assertElseOutrunsTheSensor("a", "b", 50, 50);
     }
@@ -170,6 +168,33 @@ class BusyBagsTest {
         campus.pass(2_000);
 
         assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(1)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b, 50, rd", "b, a, 50, get", "a, b, 600, get"})
+    void aJoinOnAChangingReadingTakesItsOldestChoiceThatFits(String near, String far, int size, String verb) {
+        TestCampus campus = filled(near + "/store", far + "/store", size);
+        campus.submit("put " + near + "/store (998, 1); put " + near + "/store (999, 1)");
+        campus.gateway(near).sample(near + "/co2", 1);
+        campus.pass(100);
+        campus.submit("rd a/tokens (_); rd " + near + "/co2 (\"v\", ?more); " + verb + " " + near
+                + "/store (?room, ?load); rd " + far + "/store (?most); if ?load + ?more < ?most; put a/count (?room)");
+        for (int turn = 0; turn < 40; turn++) {
+            campus.gateway(near).sample(near + "/co2", 2 + turn);
+            campus.pass(2 * BETWEEN_CHANGES_MS);
+        }
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(998)");
+    }
+
+    @Test
+    void anElseCommitsThoughSafetyWritersKeepChangingItsBag() {
+        TestCampus campus = asking("a/store", "b/store", 50, "put a/count (2)");
+
+        keepChanging(campus, "a/store", 50, Urgency.SAFETY, 4_000);
+
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+        assertAllChangesCommitted(campus);
     }
 
     private static void assertElseOutrunsTheSensor(String near, String far, int size, int moreLimits) {

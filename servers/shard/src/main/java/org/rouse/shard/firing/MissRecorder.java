@@ -213,14 +213,23 @@ final class MissRecorder {
 
     /** Whether the line's last step changes a value that another line is compared with. That can begin a match, though the line held before. */
     private boolean changesASharedValue(LineHistory track) {
-        List<Entry> before = track.at(track.last().atUs() - 1).tuples();
         return Lists.any(
-                        track.last().tuples(),
-                        now -> !Lists.any(before, old -> old.tuple().equals(now.tuple())))
-                && Lists.any(
                         rule.when(),
                         other -> !track.bag().equals(other.bag())
-                                && !Collections.disjoint(other.variables(), track.line.variables()));
+                                && !Collections.disjoint(other.variables(), track.line.variables()))
+                && hasANewTuple(
+                        track.at(track.last().atUs() - 1).tuples(), track.last().tuples());
+    }
+
+    /** Both are oldest first, so one walk finds all that have stayed. */
+    private static boolean hasANewTuple(List<Entry> before, List<Entry> after) {
+        int stayed = 0;
+        for (Entry old : before) {
+            stayed += stayed < after.size() && after.get(stayed).equals(old) ? 1 : 0;
+        }
+        return Lists.any(
+                after.subList(stayed, after.size()),
+                now -> !Lists.any(before, old -> old.tuple().equals(now.tuple())));
     }
 
     private boolean isJudged(LineHistory track, long startUs) {

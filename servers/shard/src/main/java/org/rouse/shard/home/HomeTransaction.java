@@ -295,7 +295,10 @@ public final class HomeTransaction {
                 && step >= 0
                 && !inWhen
                 && (courses.current().trial || !choices.isEmpty())) {
-            backtracking.refuted(requireNonNull(round).refutedRound(step));
+            requireNonNull(round).keepRefutations(step, why);
+            if (backtracking.hasManyAndNoSolution()) {
+                retryPolicy.searchIsLong(leftUs());
+            }
         }
         endRound();
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
@@ -363,7 +366,8 @@ public final class HomeTransaction {
             standing.comeAfter(previous.rank());
         }
         courses.begin(planned);
-        NameResolver.Result meaning = home.meanings.lookUp(courses.current());
+        NameResolver.Result meaning =
+                home.meanings.lookUp(courses.current(), work.urgency() == Urgency.SAFETY ? id : null);
         if (meaning instanceof NameResolver.Invalid invalid) {
             abort(Progress.newBuilder()
                     .setReason(Reason.INVALID)

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
@@ -25,7 +27,9 @@ import org.rouse.shard.proto.Describe;
 import org.rouse.shard.proto.Described;
 import org.rouse.shard.proto.Meaning;
 import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Sought;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 
 /** Finds out what the names in a program stand for, asking other shards about theirs. */
@@ -92,7 +96,8 @@ public final class NameResolver {
                 : !Names.isBuiltIn(bag) && !context.plan().stores().contains(bag) && !sites().isStoreBag(bag);
     }
 
-    Result lookUp(Program program) {
+    /** {@code safety} is the transaction, if it has that priority. Those that are asked then keep its tuples for it meanwhile. */
+    Result lookUp(Program program, @Nullable TxnId safety) {
         long version = context.plan().source().getVersion();
         SiteMap sites = program.acrossSites
                 ? SiteMap.FLAT
@@ -133,10 +138,29 @@ public final class NameResolver {
         }
         unknown.forEach((building, names) -> peers.sendAgain(
                 building,
-                PeerMessage.newBuilder().setDescribe(Describe.newBuilder().addAllNames(names))));
+                PeerMessage.newBuilder()
+                        .setDescribe(Describe.newBuilder()
+                                .addAllNames(names)
+                                .addAllSought(safety == null ? List.of() : sought(safety, lines, names)))));
         return unknown.isEmpty()
                 ? write(program, meanings, version, sites, isSent)
                 : new Asked(unknown.keySet().iterator().next());
+    }
+
+    private static List<Sought> sought(TxnId txn, List<Line> lines, Set<String> bags) {
+        List<Sought> sought = new ArrayList<>();
+        for (Line line : lines) {
+            if (line instanceof Line.Seek seek && seek.verb().binds() && bags.contains(seek.bag())) {
+                Pattern pattern = new Pattern(
+                        seek.fields().stream().map(Line.Field::condition).toList());
+                sought.add(Sought.newBuilder()
+                        .setTxn(txn)
+                        .setBag(seek.bag())
+                        .addAllPattern(Protos.data(pattern))
+                        .build());
+            }
+        }
+        return sought;
     }
 
     private Result write(

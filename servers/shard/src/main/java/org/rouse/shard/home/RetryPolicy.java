@@ -9,6 +9,8 @@ import org.rouse.shard.proto.Progress;
  * counter that is bound early is held while the radio works.
  */
 final class RetryPolicy {
+    private static final long SLOW_SEARCH_US = 1_000_000;
+
     private final LateFailures lateFailures;
     private final TransactionSpec work;
     private boolean rehearsesAll;
@@ -20,6 +22,7 @@ final class RetryPolicy {
     private boolean bindsAllEarly;
 
     private boolean probes;
+    private boolean batchesChoices;
 
     /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
     private int differences;
@@ -51,6 +54,17 @@ final class RetryPolicy {
         return probes;
     }
 
+    /** Whether rounds use {@link ChoiceBatches}. They cost a short search more than they save it. */
+    boolean batchesChoices() {
+        return batchesChoices;
+    }
+
+    /** The search has had many rounds, and the transaction has so much time left. */
+    void searchIsLong(long leftUs) {
+        long deadlineUs = work.deadline().toNanos() / 1000;
+        batchesChoices |= deadlineUs - leftUs >= Math.min(SLOW_SEARCH_US, deadlineUs / 4);
+    }
+
     /** Beginning again at once would then only spin. */
     boolean keepsFindingDifferences() {
         return differences > 1;
@@ -70,6 +84,7 @@ final class RetryPolicy {
     }
 
     void readingUndidSearch(List<RefutedRound> refutations) {
+        batchesChoices |= refutations.size() > 2;
         searchLocks = searchLocks.afterAReading(refutations);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -17,6 +18,7 @@ import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
+import org.rouse.tuples.Value;
 
 /**
  * One try at taking a transaction from nothing to its commit. {@link RoundState} has its states and their legal order.
@@ -86,13 +88,17 @@ final class Round {
         return transaction.work.culprit();
     }
 
-    /** What the round has read that shows this step to be unmet. */
-    RefutedRound refutedRound(int step) {
-        return kept(
-                script.linkedTo(step).stream()
-                        .filter(index -> index == step || stepsDone.contains(index))
-                        .toList(),
-                false);
+    /** Keeps what the round has read that shows this step to be unmet, with its own choices and any others that were tried. */
+    void keepRefutations(int step, Progress unmet) {
+        List<Integer> steps = script.linkedTo(step).stream()
+                .filter(index -> index == step || stepsDone.contains(index))
+                .toList();
+        transaction.backtracking.refuted(kept(steps, false, rehearsed()));
+        requests.choices.passOver(step, unmet, rehearsed(), other -> kept(steps, false, other));
+    }
+
+    private Map<String, Value> rehearsed() {
+        return Bindings.read(values.toBindWith(Advance.Goal.REHEARSE));
     }
 
     /** What a trial has read that shows all its lines to be met. */
@@ -101,17 +107,18 @@ final class Round {
                 IntStream.range(script.whenSteps(), script.steps().size())
                         .boxed()
                         .toList(),
-                true);
+                true,
+                rehearsed());
     }
 
-    private RefutedRound kept(List<Integer> steps, boolean chose) {
+    private RefutedRound kept(List<Integer> steps, boolean chose, Map<String, Value> found) {
         return RefutedRound.of(
                 script,
                 steps,
                 chose,
                 transaction.backtracking::skip,
                 transaction.courses.bindingsFor(script).keySet(),
-                Bindings.read(values.toBindWith(Advance.Goal.REHEARSE)));
+                found);
     }
 
     /** Takes the round's next step, unless it is waiting for an answer. */
@@ -321,6 +328,7 @@ final class Round {
         }
 
         if (share.step >= 0) {
+            requests.choices.done(share.step, progress);
             values.stepDone(share.request.getGoal(), progress.getBindingsList());
             if (share.request.getGoal() == Advance.Goal.BIND) {
                 share.takes = progress.getTakesList();

@@ -16,6 +16,7 @@ import org.rouse.shard.proto.Progress;
 
 /** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
 final class RoundRequests {
+    final ChoiceBatches choices;
     private final HomeTransaction transaction;
     private final Script script;
     private final int round;
@@ -44,6 +45,7 @@ final class RoundRequests {
             LongSupplier oldestVoteUs) {
         this.transaction = transaction;
         this.script = script;
+        choices = new ChoiceBatches(script, transaction.backtracking);
         this.round = round;
         this.values = values;
         this.asksLast = asksLast;
@@ -210,6 +212,9 @@ final class RoundRequests {
             values.toBindWith(goal).forEach(request::addBindings);
             script.exact().forEach(request::addExact);
             script.sent().forEach(request::addSent);
+            if (transaction.retryPolicy.batchesChoices()) {
+                choices.addTo(request, step);
+            }
             request.setSkip(transaction.backtracking.skip(step))
                     .setEndsAtAFault(!transaction.courses.isOnTrial()
                             && !script.steps().get(step).when())

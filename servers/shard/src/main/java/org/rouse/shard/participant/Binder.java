@@ -47,6 +47,7 @@ final class Binder {
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
+    private final NextChoices nextChoices;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
     private final StandingCommands standingCommands;
@@ -95,6 +96,7 @@ final class Binder {
         holdGuard = new HoldGuard(context, claims);
         standingCommands = new StandingCommands(context, claims, reach);
         rechecks = new Rechecks(context, claims);
+        nextChoices = new NextChoices(context, claims);
         passedTuples = new PassedTuples(context, claims);
     }
 
@@ -111,7 +113,9 @@ final class Binder {
         Matcher.Result result = ((Searches.Searched) finding).result();
         if (result instanceof Matcher.Unmet unmet) {
             awaited.unmet(branch);
-            return new Stopped(paced(branch, unmet(branch, unmet.line())));
+            return new Stopped(paced(branch, unmet(branch, unmet.line())).toBuilder()
+                    .setChoicesRuledOut(nextChoices.ruleOut(branch))
+                    .build());
         }
         if (result instanceof Matcher.Fault fault) {
             return new Stopped(nok(branch, bagNear(branch, fault.line()), fault.cause()));
@@ -152,6 +156,7 @@ final class Binder {
         if (stop != null) {
             return new Stopped(stop);
         }
+        branch.nextChoices = nextChoices.list(branch);
         List<DeadEnd> deadEnds = inStores(met);
         Set<BagClaim> passed = passedTuples.holders(branch, solution.effects());
         // Unlike the rechecks, its own search has seen what those that are chained after it do. They have to give way.

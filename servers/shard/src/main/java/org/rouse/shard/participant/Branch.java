@@ -29,6 +29,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Choice;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
@@ -63,6 +64,7 @@ final class Branch {
     boolean onlyRechecks;
 
     Map<String, Value> bindings = Map.of();
+    List<Choice> nextChoices = List.of();
     /** The request that came with this one, and follows it. */
     @Nullable
     Advance following;
@@ -176,6 +178,9 @@ final class Branch {
                 .setTookUs(context.steadyUs() - requestedUs)
                 .setVoteAgeUs(voteAgeUs(context));
         Bindings.write(bindings).forEach(done::addBindings);
+        if (request.getWantsChoices()) {
+            done.addAllNextChoices(nextChoices);
+        }
         noteFirstExpiry(done, context.state(), context.steadyUs());
         if (!pins.isEmpty()) {
             Map<String, Value> values = new LinkedHashMap<>();

@@ -27,6 +27,7 @@ import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.proto.Sought;
 import org.rouse.shard.proto.SpreadCommit;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.Lists;
@@ -83,7 +84,7 @@ public final class Participant {
         standingCommands = new StandingCommands(context, claims, reach);
         Backlogs backlogs = new Backlogs(context);
         searches = new Searches(context, claims);
-        awaited = new AwaitedTuples(context, claims);
+        awaited = new AwaitedTuples(context, claims, peers::answerUs);
         stilled = new SearchLocks(context);
         wideRounds = new WideRounds(context, cells);
         failureProber = new FailureProber(context, cells, reach);
@@ -152,6 +153,11 @@ public final class Participant {
                 .actFor(
                         () -> new ErrorSource.Branch(request.getTxn(), request.getRound()),
                         () -> advance(first, RequestReader.lines(first), request.hasFirst() ? request : null));
+    }
+
+    /** A {@code safety} transaction of another shard is about to look for this. */
+    public void expect(Sought sought) {
+        awaited.expect(sought);
     }
 
     public void advance(Advance request, List<Line> lines) {
