@@ -8,8 +8,8 @@
 
 **Fix.** Such steps keep their own times, as those behind a guessed time do. If these span the timer, the rule "may have missed" a match.
 
-**Still open.** Only the leader that saw the edit knows its time. If the leader changes before the readings come, a rule on several bags still has no record.
+**A change of leader** before the readings came lost the edit's time at first, so a rule on several bags still had no record. Its logged past now holds that time, from cluster version 5.
 
 **Cost.** A new rule can have such a record for readings from before it existed.
 
-**Tests.** `PausedTimersTest`, with an expected failure for the rest, and the case `edit-hides-a-late-timed-match`.
+**Tests.** `PausedTimersTest` and the case `edit-hides-a-late-timed-match`.

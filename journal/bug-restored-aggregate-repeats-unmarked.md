@@ -10,7 +10,7 @@
 
 **Cost.** Such a firing is marked even if the backup had none, since the lost cluster may have fired later.
 
-**Not covered.** The note is not logged, so a failover between the sensors' reports and the firing loses it.
+**A failover** between the sensors' reports and the firing lost the note at first. The match's mark now holds it, from cluster version 5.
 
 **Test.** `RestoredReadingsTest.aMatchThatHadFiredInTheBackupIsInDoubt`.
-Its `aRepeatOnAnAggregateIsMarkedThoughItsLeaderFailsBeforeTheCommit` is expected to fail.
+Its `aRepeatOnAnAggregateIsMarkedThoughItsLeaderFailsBeforeTheCommit` failed before the mark held the note.

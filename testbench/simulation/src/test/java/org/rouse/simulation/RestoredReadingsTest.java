@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
@@ -71,7 +70,6 @@ class RestoredReadingsTest {
     }
 
     @Test
-    @KnownBug(name = "restored-aggregate-repeats-unmarked", failsWith = "the doubt after a failover")
     void aRepeatOnAnAggregateIsMarkedThoughItsLeaderFailsBeforeTheCommit() {
         apply("rule r; priority safety; when; " + TOTAL + "; do; put b1/lamp ('on', 1); put b1/notes (1); end");
         sense(800);

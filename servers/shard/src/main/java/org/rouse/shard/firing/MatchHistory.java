@@ -344,6 +344,9 @@ final class MatchHistory {
         if (head != null && isInheritedDebt(head) && context.clusterVersion() >= 5) {
             news.setDebtBeganSteadyUs(timeline.beganUs(head));
         }
+        if (context.clusterVersion() >= 5) {
+            timeline.awaitedStartUs().ifPresent(news::setStartedSteadyUs);
+        }
         context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }
 

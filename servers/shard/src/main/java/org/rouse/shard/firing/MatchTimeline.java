@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,7 +49,7 @@ final class MatchTimeline {
     final WhenTruth truth;
     final boolean isOnOneBag;
 
-    /** When the rule got its present text, if that was under this leader. Older readings are put just after that. */
+    /** When the rule got its present text. Older readings are put just after that. */
     private final long startUs;
 
     private final LeaderContext context;
@@ -124,7 +125,7 @@ final class MatchTimeline {
             }
         }
         isOnOneBag = byBag.size() == 1;
-        this.startUs = startUs;
+        this.startUs = past.hasStartedSteadyUs() ? past.getStartedSteadyUs() : startUs;
         truth = new WhenTruth(rule.when(), tracks);
         horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? LineHistory.EVER_US : startUs;
         for (int index = 0; index < tracks.size(); index++) {
@@ -230,6 +231,16 @@ final class MatchTimeline {
     boolean beganBeforeItsRule(Match match) {
         Long fromUs = ownTimesUs.get(match.beginUs);
         return fromUs != null && fromUs > LineHistory.EVER_US && fromUs < startUs;
+    }
+
+    /** The rule's start, if a reading from before it may still come. */
+    OptionalLong awaitedStartUs() {
+        return startUs > LineHistory.EVER_US
+                        && tracks.stream()
+                                .anyMatch(track -> track.watermarkUs() <= startUs
+                                        || track.steps().get(0).atUs() <= startUs)
+                ? OptionalLong.of(startUs)
+                : OptionalLong.empty();
     }
 
     void headBeganAt(long atUs) {

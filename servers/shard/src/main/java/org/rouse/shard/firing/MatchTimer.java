@@ -68,20 +68,23 @@ final class MatchTimer {
         return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.context.steadyUs() < NEARLY_DUE_US;
     }
 
-    /** Shows the log a match that has yet to fire. Only one with a timer needs a mark, or one whose next firing must find its alarm. */
+    /** Shows the log a match that has yet to fire. Only one with a timer needs a mark, or one whose next firing must find its alarm or its doubt. */
     void mark(DerivedMatches derived, Match match, long sinceUs) {
         long beganUs = derived.timeline.beganUs(match);
         LeaderContext context = trigger.context;
         Mark mark = context.state().mark(trigger.id);
+        boolean isInDoubt =
+                context.clusterVersion() >= 5 && !trigger.restoreWait.inDoubt().isEmpty();
         if (trigger.dwellUs() == 0) {
-            if (mark == null || !trigger.alarmCauses.areAny()) {
+            if (!isInDoubt && (mark == null || !trigger.alarmCauses.areAny())) {
                 clear();
-            } else if (mark.getFired()) {
+            } else if (mark == null || mark.getFired() || mark.getMayPredateRestore() != isInDoubt) {
                 context.log()
                         .record(Fact.newBuilder()
                                 .setMarked(Mark.newBuilder()
                                         .setRule(trigger.id)
                                         .setMatching(true)
+                                        .setMayPredateRestore(isInDoubt)
                                         .setSinceSteadyUs(sinceUs)));
             }
             return;
@@ -96,6 +99,7 @@ final class MatchTimer {
                         .setRule(trigger.id)
                         .setMatching(true)
                         .setWasDue(context.clusterVersion() >= 5 && derived.history.isInheritedDebt(match))
+                        .setMayPredateRestore(isInDoubt)
                         .setBeganSteadyUs(beganUs)
                         .setBeganWallUs(context.wallUs(beganUs));
         context.log().record(Fact.newBuilder().setMarked(next.setSinceSteadyUs(sinceUs)));

@@ -150,8 +150,11 @@ final class RestoreWait {
                                 (device, point) -> ResumedSensors.isRestored(context.state(), device)
                                         && ResumedSensors.isAwaited(context.state(), device, point)))
                 .toList();
+        Mark mark = context.state().mark(trigger.id);
         if (!unheard.isEmpty()) {
             inDoubt = unheard;
+        } else if (matches && inDoubt.isEmpty() && mark != null && mark.getMayPredateRestore()) {
+            inDoubt = aggregates((device, point) -> true);
         } else if (!matches && !Lists.any(inDoubt, this::lacksAValue)) {
             inDoubt = List.of();
         }

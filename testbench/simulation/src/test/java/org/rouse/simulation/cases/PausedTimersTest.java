@@ -100,7 +100,6 @@ class PausedTimersTest {
     }
 
     @Test
-    @KnownBug(name = "edit-hides-a-late-timed-match", failsWith = "no-silent-miss")
     void aLateMatchOnTwoBagsFromBeforeAnEditIsOnRecordUnderTheNextLeader() {
         String other = "; rd a/y (\"v\", 0)";
         assertThat(stories(editedWhileUnheard(other, 35_000, true))).hasSize(1);
