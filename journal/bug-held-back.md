@@ -1,16 +1,21 @@
-# A rule keeps ending with `budget` long after the last fault
+# A rule kept ending with `budget` long after the last fault
 
-**Open.** Six soak seeds fail `held-back` in 0.4.0. They have more than one cause. Waste is in days of the device's allowance, as
-the shard had priced it late in each run. A breaker opens at 0.04.
+**Found by** the soak's check `held-back`. Six seeds that still failed were traced round by round. Seeds 61400909, 10113951 and 10108042 had
+[moved](bug-seeds-that-moved.md).
 
-| Seeds | What the breaker saw | Reading |
-|---|---|---|
-| 61400909, 61400957 | Waste stays at 0.04, and probes find a recovery. | The rule spans two buildings and lacks a tuple. Its attempts first end with `nok` for that tuple, and then with `budget` for a device. |
-| 10113951 | Waste stays at 0.04 to 0.05, and probes find a recovery. | Untraced. |
-| 10112029 | Waste stays at 0.14, the end of the reserve. | The rule had lacked a token too. Not traced further. |
-| 10403127 | Waste stays at 0.04, and probes find the culprit ailing. | Untraced. |
-| 10108042 | Not looked at. | Untraced. |
+| Seeds | Cause |
+|---|---|
+| 10112029, 83001866 | The rule sends a reading to an actuator, and lacks a tuple that is bound late. From its second round on, the sensor voted before late steps were rehearsed. So each look for the tuple woke it, up to 20 times a second, until the breaker's reserve had gone. A `safety` rule then waited up to 70 s after its tuple was back, and longer at a smaller allowance. |
+| 70100306, 61400957 | Each new attempt woke every device before it looked for the far tuple that the last had lacked. |
+| The same, and 84003064 | An open breaker turns a round away in its attempt's last second. It did so before the missing tuple was looked for, so the attempt blamed the battery. |
+| 10403127 | A `safety` rule lacked a token for its first event. While a lesser rule had taken that event, it saw only the second, for which it could commit. So it regained its head start, pushed the lesser rule aside, saw the first event again, and waited. Neither ever committed. Its looks also passed for a rival's work, which kept the other's breaker open. |
 
-`HeldBackRulesTest` has a case like the first. A rule waits for a tuple of another building, and after 40 s its attempts blame
-its sensor's battery, which has spent 0.015 of a day by its meter at the end. It commits 50 ms after the tuple is back, so there
-the harm is a wrong reason. `OpenSeedsTest` plays the six seeds.
+**Fix.** A rule that lacks a tuple after it has woken devices, or that meets an open breaker, rehearses every step before it wakes anybody. `Rendezvous` already did that for
+devices without a receiver. Such a look passes an open breaker, since it costs no charge. After two head starts in a row that led to a missing tuple, a rule follows
+the transaction that it rests on. A look that asks for no vote is no rival.
+
+Binding all lines early was passed over: it does not cover a step that must see what an earlier one did, and it holds counters while devices vote.
+
+**Cost.** The firing after such a wait takes one more trip for each step in another building. After two vain head starts a `safety` rule can wait for one lesser round.
+
+**Tests.** `HeldBackRulesTest` crosses priorities, commands and places of the tuple, and has the two rules. Twelve of those 18 cases failed before. `OpenSeedsTest` keeps the seeds.

@@ -50,6 +50,7 @@ final class FiringBackoff {
     private @Nullable String blamed;
     private int failures;
     private long startedUs = Long.MIN_VALUE / 2;
+    private long committedUs = Long.MIN_VALUE / 2;
     /** How many firings in a row, each set off by the one before, have led to this rule's next. */
     private int cascade;
 
@@ -100,10 +101,14 @@ final class FiringBackoff {
         }
         inherit();
         long restUs = isThrottled() ? startedUs + throttledEveryUs - context.steadyUs() : 0;
-        if (pause == null && restUs > 0) {
-            pauseFor(restUs);
+        // A loop whose turns take longer than its pace never has to wait for that, and never rests either.
+        boolean isRestless = isThrottled() && context.steadyUs() - committedUs < THROTTLED_EVERY_US / 2;
+        if (pause == null && (restUs > 0 || isRestless)) {
             throttledSinceUs = throttledSinceUs() != null ? throttledSinceUs : context.steadyUs();
             throttledLastUs = context.steadyUs();
+        }
+        if (pause == null && restUs > 0) {
+            pauseFor(restUs);
         }
         if (pause == null && rationedUs > 0) {
             pauseFor(rationedUs);
@@ -199,6 +204,7 @@ final class FiringBackoff {
             throttledEveryUs = Math.min(throttledEveryUs + throttledEveryUs / 4, SLOWEST_THROTTLE_US);
         }
         int length = cascade;
+        committedUs = context.steadyUs();
         failures = 0;
         cascade = 0;
         doubted = false;

@@ -87,7 +87,8 @@ public final class HomeTransaction {
         this.previous = previous;
         facts = new AttemptFacts(context, id, work);
         begunUs = context.steadyUs();
-        standing = new TransactionRank(work.owner().ranksFirst() ? 0 : work.sinceWallUs(), work.urgency(), id);
+        standing = new TransactionRank(
+                work.owner().ranksFirst() ? 0 : work.sinceWallUs(), work.urgency(), id, work.program());
         deadline = context.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
         deadlineUs = context.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {
@@ -267,6 +268,7 @@ public final class HomeTransaction {
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         if (why.getBreakerOpen()) {
             retryPolicy.metAnOpenBreaker();
+            home.rendezvous.sought(work);
             courses.repeat();
             endRound();
             start();
@@ -335,6 +337,10 @@ public final class HomeTransaction {
             case ROUND -> start();
             case AWAIT_TURN_TO_SEARCH -> awaitTurnToSearch();
             case AWAIT_TUPLES -> {
+                if (reachedDevices) {
+                    home.rendezvous.sought(work);
+                }
+                standing.lacksATuple();
                 retryPolicy.waits();
                 await(RoundWait.forTuples(
                         requireNonNullElse(work.program().script, latest), latest, courses.isOnTheFirst()));

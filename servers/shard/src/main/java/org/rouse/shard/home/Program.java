@@ -49,6 +49,9 @@ public final class Program {
     /** What an attempt that ran out of time has left to the next. */
     SearchLockRequests leftOver = SearchLockRequests.NONE;
 
+    /** How often in a row its attempts have regained their head start, only to lack a tuple again. */
+    int vainHeadStarts;
+
     public Program(List<Line> when, List<Line> actions) {
         this(when, actions, null, false, null);
     }

@@ -4,12 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * The rules that have had a device without a wake-up receiver stay awake, and have put nothing to the vote since. Their rounds
- * rehearse every step before they meet it again, so that a dead fan or a missing tuple does not drain its battery. Clients that
- * name the same bags count as one rule.
+ * The rules that have cost a device charge in vain, and have put nothing to the vote since. Such a rule has sought a device without a
+ * wake-up receiver, lacked a tuple after its devices were woken, or met an open breaker. Its rounds rehearse every step before they wake
+ * anybody, so a dead fan or a missing tuple drains no battery and opens no breaker. Clients that name the same bags count as one rule.
  */
 final class Rendezvous {
-    /** Rules that have gone stay here, so it forgets all rather than keep more. That costs each rule one more meeting. */
+    /** Rules that have gone stay here, so it forgets all rather than keep more. That costs each rule one more wasted round. */
     private static final int MOST_RULES = 65_536;
 
     private final Set<Integer> unused = new HashSet<>();

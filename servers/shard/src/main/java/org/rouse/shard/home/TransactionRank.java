@@ -13,12 +13,19 @@ final class TransactionRank {
     /** Enough to be the first of those that the same news has woken. */
     private static final long SAFETY_LOOKS_FIRST_US = 10_000;
 
+    /** Once may be a race for the tuple. */
+    private static final int MOST_VAIN_HEAD_STARTS = 2;
+
     private final Urgency urgency;
+    private final Program program;
     private Rank rank;
     private boolean lacksHeadStart;
+    /** It has regained its head start, and has yet to meet its lines with that. */
+    private boolean isUnproven;
 
-    TransactionRank(long sinceWallUs, Urgency urgency, TxnId id) {
+    TransactionRank(long sinceWallUs, Urgency urgency, TxnId id, Program program) {
         this.urgency = urgency;
+        this.program = program;
         rank = Rank.of(sinceWallUs, urgency, id);
     }
 
@@ -35,17 +42,29 @@ final class TransactionRank {
     /** Ranks the transaction for its next look. Only news of the device that it waits for is worth a head start. */
     void lookAgain(long wallUs, boolean deviceIsBack) {
         lacksHeadStart = !deviceIsBack;
+        isUnproven = false;
         rank = deviceIsBack
                 ? Rank.of(wallUs, urgency, rank.txn())
                 : new Rank(wallUs - (urgency == Urgency.SAFETY ? SAFETY_LOOKS_FIRST_US : 0), rank.txn());
     }
 
-    /** A look has found that every line can be met. True if that gives it a better rank. */
+    void lacksATuple() {
+        program.vainHeadStarts += isUnproven ? 1 : 0;
+        isUnproven = false;
+    }
+
+    /**
+     * A round has found that every line can be met. True if that gives it a better rank. Lines may be met only on top of a lesser
+     * transaction, which the head start would push aside each time. So after vain head starts it follows that one instead.
+     */
     boolean cameUnstuck(long wallUs) {
-        boolean regains = lacksHeadStart && urgency == Urgency.SAFETY;
+        boolean regains = lacksHeadStart && urgency == Urgency.SAFETY && program.vainHeadStarts < MOST_VAIN_HEAD_STARTS;
+        isUnproven = regains;
         if (regains) {
             lacksHeadStart = false;
             rank = Rank.of(wallUs, urgency, rank.txn());
+        } else {
+            program.vainHeadStarts = 0;
         }
         return regains;
     }

@@ -19,11 +19,14 @@ final class OpenBreakers {
 
     private OpenBreakers() {}
 
-    /** Why an open breaker stops the branch, or null if it may go on. What an earlier commit has promised always may. */
+    /** Why an open breaker stops the branch, or null if it may go on. A follow-up always may, and so may a look that wakes nobody. */
     static @Nullable Progress objection(
             BatteryAdmission batteryAdmission, Branch branch, Collection<DeviceSpec> devices) {
+        if (branch.request.getFollowUp() || branch.request.getMeetsNobody()) {
+            return null;
+        }
         for (DeviceSpec device : devices) {
-            if (branch.request.getFollowUp() || !batteryAdmission.needsAProbe(device, branch.spender())) {
+            if (!batteryAdmission.needsAProbe(device, branch.spender())) {
                 continue;
             }
             Finding finding = branch.request.getFinding();

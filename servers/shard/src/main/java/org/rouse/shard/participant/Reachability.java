@@ -135,13 +135,15 @@ final class Reachability {
     }
 
     private boolean summon(DeviceSpec device, Urgency urgency, long attentiveForUs) {
-        if (device.getOnDemand()
-                || attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE)
-                        > context.steadyUs() + attentiveForUs) {
+        if (device.getOnDemand() || isAttentive(device, attentiveForUs)) {
             return false;
         }
         probe(device, urgency);
         return true;
+    }
+
+    private boolean isAttentive(DeviceSpec device, long forUs) {
+        return attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE) > context.steadyUs() + forUs;
     }
 
     void silent(DeviceSpec device) {
@@ -170,6 +172,8 @@ final class Reachability {
 
     /** A gateway has only {@code presumed} it if it knows the device to be attentive, and has not heard it. */
     void reachable(DeviceSpec device, int forMs, boolean presumed) {
+        // Whoever was woken by what is known already would probe again at once, and so on without pause.
+        boolean isNews = !presumed || !isAttentive(device, ROUND_US);
         if (!presumed && context.plan().interlocks().names(device.getName())) {
             answered.put(device.getName(), context.steadyUs());
         }
@@ -179,7 +183,9 @@ final class Reachability {
         if (forMs == 0 || forMs * 1000L > ROUND_US) {
             probed.remove(device.getName());
         }
-        context.wakeups().signal(device.getName());
+        if (isNews) {
+            context.wakeups().signal(device.getName());
+        }
     }
 
     /** A new gateway knows nothing of earlier probes and meetings. */

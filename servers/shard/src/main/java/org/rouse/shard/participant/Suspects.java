@@ -182,7 +182,7 @@ final class Suspects {
         }
     }
 
-    /** The other users of a bag. One of the rule's own priority is a rival only while somebody has to give way. */
+    /** The other users of a bag. One of the rule's own priority, or one that only looks, is a rival only while somebody has to give way. */
     private final class Rival extends Suspect {
         private final int level;
 
@@ -200,7 +200,7 @@ final class Suspects {
 
         @Override
         void used(Branch other) {
-            if (bag.equals(other.gaveWayIn) || DeviceLines.level(other.urgency) > level) {
+            if (bag.equals(other.gaveWayIn) || (DeviceLines.level(other.urgency) > level && other.wantsVotes())) {
                 signUs = context.steadyUs();
             }
         }

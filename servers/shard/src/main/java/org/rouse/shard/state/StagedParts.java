@@ -170,8 +170,8 @@ public final class StagedParts {
         }
     }
 
-    /** A write has committed. {@code follows} is set if a follow-up made it. */
-    void written(Op op, TxnId by, @Nullable Stage follows) {
+    /** A write has committed, as one of these ops. {@code follows} is set if a follow-up made it. */
+    void written(Op op, List<Op> ops, TxnId by, @Nullable Stage follows) {
         List<StagedPart> parts = byBag.get(op.getBag());
         if (parts == null) {
             return;
@@ -193,10 +193,19 @@ public final class StagedParts {
                         index,
                         without(part, waiting -> Ops.replaces(op, waiting), Protos.text(by))
                                 .setWasCountered(part.getWasCountered()
-                                        || ((part.getHasLater() || part.getIsTied()) && counters(op, part)))
+                                        || ((part.getHasLater() || part.getIsTied())
+                                                && counters(lastWord(op, ops), part)))
                                 .setNumber(op.getNumber()));
             }
         }
+    }
+
+    /** The last of a commit's writes to this one's place, leaving its later stages aside. */
+    private static Op lastWord(Op write, List<Op> ops) {
+        return ops.stream()
+                .filter(op -> op.getStage() == 0 && op.getBag().equals(write.getBag()))
+                .filter(op -> Ops.writes(op) && Ops.replaces(op, write))
+                .reduce(write, (earlier, later) -> later);
     }
 
     /** Whether the write leaves its place otherwise than the part would have. */

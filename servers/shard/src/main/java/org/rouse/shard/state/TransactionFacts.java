@@ -222,7 +222,7 @@ final class TransactionFacts {
                 DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs, earlier));
             }
             if (supersedes) {
-                state.staged.written(op, txn, follows);
+                state.staged.written(op, ops, txn, follows);
             }
         }
         if (follows != null) {

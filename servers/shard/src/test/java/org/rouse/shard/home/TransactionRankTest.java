@@ -2,6 +2,7 @@ package org.rouse.shard.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.messages.proto.TxnId;
@@ -11,10 +12,10 @@ class TransactionRankTest {
     @ParameterizedTest
     @EnumSource(names = {"COMFORT", "NORMAL", "MANUAL"})
     void aSafetyTransactionLooksFirstThoughTheSameNewsWokeItLast(Urgency lesser) {
-        TransactionRank first =
-                new TransactionRank(0, lesser, TxnId.newBuilder().setCounter(1).build());
+        TransactionRank first = new TransactionRank(
+                0, lesser, TxnId.newBuilder().setCounter(1).build(), new Program(List.of(), List.of()));
         TransactionRank safety = new TransactionRank(
-                0, Urgency.SAFETY, TxnId.newBuilder().setCounter(2).build());
+                0, Urgency.SAFETY, TxnId.newBuilder().setCounter(2).build(), new Program(List.of(), List.of()));
 
         first.lookAgain(1_000_000, false);
         safety.lookAgain(1_002_000, false);

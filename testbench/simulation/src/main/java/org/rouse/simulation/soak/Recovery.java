@@ -10,9 +10,12 @@ import org.rouse.record.ClientAnswer;
 import org.rouse.record.Energy;
 import org.rouse.record.Outcome;
 import org.rouse.record.RunRecord;
+import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Request;
+import org.rouse.simulation.SimulatedCampus;
+import org.rouse.simulation.plant.PlantTrial;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -23,6 +26,7 @@ import org.rouse.tuples.BatteryBudget;
 final class Recovery {
     private static final List<Integer> ROUNDS_AT_S = List.of(0, 10, 30, 50, 70, 100);
     private static final Duration PROBE_DEADLINE = Duration.ofSeconds(15);
+    private static final int OPERATOR_EVERY_S = 15;
     private static final long STARVING_US = 60_000_000;
     private static final int STARVING_ATTEMPTS = 3;
 
@@ -56,6 +60,23 @@ final class Recovery {
             }
         }
         return probes;
+    }
+
+    /**
+     * The operator, for whom the stages after a dropped part wait, and with them each lesser put to a point that a {@code safety} stage
+     * owes. Call at time 0.
+     */
+    static void acknowledgeDropped(SimulatedCampus campus, Site site, Duration healed, Duration calm) {
+        List<String> buildings = site.devices().stream()
+                .map(device -> Names.building(device.name()))
+                .distinct()
+                .toList();
+        for (long atS = OPERATOR_EVERY_S; atS < calm.toSeconds(); atS += OPERATOR_EVERY_S) {
+            campus.loop()
+                    .after(
+                            healed.plusSeconds(atS).toNanos() / 1000,
+                            () -> buildings.forEach(building -> PlantTrial.acknowledge(campus, building)));
+        }
     }
 
     /** What has not come right by the end of the record. */

@@ -55,7 +55,8 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
                 dice.pick(SIZES),
                 ((Consumer<SimulatedCampus>) mischief::begin)
                         .andThen(operatorActions::begin)
-                        .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin));
+                        .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin)
+                        .andThen(campus -> Recovery.acknowledgeDropped(campus, site, healed, calm)));
     }
 
     /** Only once, as the mischief draws while it goes. */

@@ -3,17 +3,23 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 
 /** A rule waits to spare its sensor's battery. */
 class HeldBackRulesTest {
     private static final String VENT = "rule vent; when; rd a/x (\"v\", > 0); do; put a/fan (\"v\", 1); ";
 
     @Test
-    @KnownBug(name = "held-back", failsWith = "the reasons given while the token is gone")
     void aRuleThatLacksAFarTupleDoesNotBlameItsSensorsBattery(@TempDir Path folder) {
         Played played = new Stage(folder)
                 .actuators("a/fan")
@@ -34,6 +40,77 @@ class HeldBackRulesTest {
                 .map(Played::story)
                 .as("the reasons given while the token is gone")
                 .doesNotContain("budget");
+    }
+
+    static Stream<Arguments> lackingLines() {
+        return Stream.of("normal", "safety")
+                .flatMap(priority -> Stream.of("1", "?x").flatMap(command -> Stream.of(
+                                "rd a/tokens (\"t\")",
+                                "rd b/tokens (\"t\")",
+                                "get b/tokens (\"t\"); put b/tokens (\"t\")",
+                                "get b/spare (\"t\"); rd c/spare (\"t\"); none b/spare (\"t\"); put b/spare (\"t\"); rd b/tokens (\"t\")")
+                        .map(lines -> Arguments.of(priority, command, lines))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("lackingLines")
+    void aRuleThatLacksALateTupleLetsItsDevicesSleepAndCommitsWhenThatComes(
+            String priority, String command, String lines, @TempDir Path folder) {
+        Played played = new Stage(folder)
+                .allowanceUa(1)
+                .actuators("a/fan")
+                .device("a/x", "sensor", "0")
+                .rules("bag a/tokens holds (\"t\"); bag b/tokens holds (\"t\")")
+                .rules("bag b/spare holds (\"t\"); bag c/spare holds (\"t\")")
+                .rules("rule vent; priority %s; when; rd a/x (\"v\", ?x > 0); do; put a/fan (\"v\", %s); %s; end"
+                        .formatted(priority, command, lines))
+                .request(500, "take", 5_000, "get a/tokens (\"t\"); get b/tokens (\"t\")")
+                .sample(1_000, "a/x", 1, "")
+                .request(40_000, "return", 5_000, "put a/tokens (\"t\"); put b/tokens (\"t\")")
+                .play(45);
+
+        assertThat(played.lines("a/x", DeviceLine.Event.LOCK))
+                .as("the sensor's locks while the token is gone")
+                .noneMatch(lock -> lock.atUs() > 5_000_000 && lock.atUs() < 40_000_000);
+        assertThat(played.attempts("vent")).map(Played::story).containsOnly("nok", "committed");
+        assertThat(played.commits("vent").get(0).decidedUs()).isLessThan(43_000_000);
+    }
+
+    /** While the lesser rule has the first event, the other sees only the second, for which it has an {@code else}. */
+    @Test
+    void aSafetyRuleThatLacksItsTokenDoesNotPushAnotherAsideForEver(@TempDir Path folder) {
+        Played played = new Stage(folder)
+                .path(6, 0)
+                .actuators("a/fan", "a/lamp")
+                .eventForGood("a/button")
+                .rules("bag b/tokens; bag a/go")
+                .rules("rule vent; priority safety; when; get a/button (\"v\", ?x); do; if ?x > 2; "
+                        + "get b/tokens (\"t\"); put a/fan (\"v\", 1); else; end")
+                .rules("rule light; when; get a/button (\"v\", 5); rd a/go (\"v\"); do; put a/lamp (\"v\", 1); end")
+                .sample(1_000, "a/button", 5, "")
+                .sample(1_500, "a/button", 1, "")
+                .request(3_000, "go", 5_000, "put a/go (\"v\")")
+                .play(20);
+
+        assertThat(played.commits("light")).map(Attempt::decidedUs).anyMatch(atUs -> atUs < 13_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "at most every 4s;, false"})
+    void aLoopWhoseTurnsAreSlowIsThrottledUnlessItRests(String pace, boolean throttled, @TempDir Path folder) {
+        Stage stage = new Stage(folder)
+                .wireDelayMs(300)
+                .actuators("a/fan")
+                .rules("bag a/count holds (0)")
+                .rules("rule loop; " + pace + " when; rd a/count (?n); do; get a/count (?n); put a/count (?n + 1); "
+                        + "put a/fan (\"v\", 1); then; put a/fan (\"v\", 2); then; put a/fan (\"v\", 3); end");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(290_000);
+        Played played = stage.play(300);
+
+        assertThat(alarms.join().contains("throttled loop")).isEqualTo(throttled);
+        assertThat(played.commits("loop"))
+                .filteredOn(commit -> commit.decidedUs() > 240_000_000 && commit.decidedUs() < 300_000_000)
+                .hasSizeBetween(throttled ? 1 : 10, throttled ? 4 : 15);
     }
 
     @Test

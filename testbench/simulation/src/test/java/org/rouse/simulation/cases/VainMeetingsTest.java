@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,25 @@ class VainMeetingsTest {
 
         assertThat(spentDays(played)).isLessThan(0.1);
         assertThat(played.moves("a/valve")).containsExactly(1L);
+    }
+
+    /** The gateway answers a probe of an attentive device by itself, so nothing but the wire paces the two. */
+    @Test
+    void aRequestThatWaitsItsTurnDoesNotProbeWithoutPause() {
+        AtomicInteger messages = new AtomicInteger();
+        stage.wakePeriodS(2)
+                .actuators("a/fan", "a/damper")
+                .rules(
+                        "rule start; when; rd a/smoke (\"v\", 1); do; put a/fan (\"v\", 1); then; put a/damper (\"v\", 1); end")
+                .request(18_000, "next", 20_000, "put a/damper (\"v\", 2)")
+                .fault("when: decided start, do: kill, target: device a/fan, for: 30s")
+                .at(1_000, campus -> campus.network().tap((from, to, mailbox, message) -> {
+                    messages.addAndGet(to.equals(Stage.CELL) ? 1 : 0);
+                    return List.of(0L);
+                }))
+                .playUnjudged(40);
+
+        assertThat(messages).hasValueBetween(1, 500);
     }
 
     @Test

@@ -99,6 +99,19 @@ class WholeStageTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"a/fan, 80, 0", "b/fan, 80, 0", "a/fan, 0, 80", "b/fan, 0, 80"})
+    void aStageGoesByTheLastOfTheSupersedingCommitsCommands(String fan, int first, int last) {
+        Stage stage = plant("normal", "put " + fan + " ('v', 80); then; put a/damper ('v', 100)", 6)
+                .request(
+                        4_000,
+                        "other",
+                        SAFETY,
+                        lines("put %s ('v', %d); put %s ('v', %d)".formatted(fan, first, fan, last)));
+
+        assertThat(stage.play(120).moves("a/damper")).hasSize(last == 80 ? 1 : 0);
+    }
+
+    @ParameterizedTest
     @CsvSource({"a/fan, a/damper", "a/fan, b/damper", "b/fan, a/damper", "b/fan, b/damper"})
     void aStageDoesNotGoOnWithoutACommandThatWasSuperseded(String fan, String damper) {
         Stage stage = plant("normal", "put " + fan + " ('v', 80); put " + damper + " ('v', 100)", 6)

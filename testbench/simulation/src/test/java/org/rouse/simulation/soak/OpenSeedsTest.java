@@ -49,10 +49,27 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "held-back", failsWith = "still waited for its breaker")
     void noRuleWaitsForItsBreakerLongAfterTheLastFault() {
         assertAllHold(
-                seed -> Soak.run(seed, null), 10_112_029, 10_403_127, 61_400_909, 61_400_957, 10_113_951, 10_108_042);
+                seed -> Soak.run(seed, null),
+                10_112_029,
+                10_403_127,
+                61_400_909,
+                61_400_957,
+                10_113_951,
+                10_108_042,
+                70_100_306,
+                83_001_866);
+    }
+
+    @Test
+    void aPointThatASafetyStageOwesIsFreeOnceItsDroppedPartIsAcknowledged() {
+        assertAllHold(seed -> Soak.run(seed, null), 84_000_173, 84_000_202, 84_000_816);
+    }
+
+    @Test
+    void aMatchThatIsNewerThanASafetyCommandPassesItsCheck() {
+        assertAllHold(seed -> Soak.run(seed, null), 84_000_336, 84_001_311, 84_001_537, 84_004_048, 84_004_296);
     }
 
     @Test

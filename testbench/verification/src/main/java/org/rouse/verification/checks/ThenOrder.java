@@ -274,7 +274,7 @@ final class ThenOrder {
         }
     }
 
-    /** The first write to the op's place that was decided after it and reached the device before its follow-up. */
+    /** The last word on the op's place in the first part that was decided after it and reached the device before its follow-up. */
     private @Nullable Write superseder(RecordedOp op, @Nullable Write carried) {
         BagHistory bag = history.bag(op.bag());
         if (bag == null || bag.device() == null || bag.device().role(op.tuple()) != Point.Role.ACTUATOR) {
@@ -287,7 +287,7 @@ final class ThenOrder {
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .map(use -> write(use.commit(), use.op()))
                 .filter(write -> write.decidedUnder > op.number())
-                .min(comparingLong(write -> write.op.number()))
+                .reduce((earlier, later) -> later.op.number() <= earlier.op.number() ? later : earlier)
                 .orElse(null);
     }
 

@@ -3,6 +3,7 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,7 @@ final class TrueStarts {
                 } else {
                     sinceUs = Math.max(
                             sinceUs, isSensed ? sensedUs(commit, line, requireNonNull(op)) : putUs(commit, op));
+                    sinceUs = Math.max(sinceUs, isSensed ? passedOnUs(commit, rule, line, requireNonNull(op)) : 0);
                     takesAnEvent |= line.is(Line.Verb.GET);
                 }
             }
@@ -126,6 +128,7 @@ final class TrueStarts {
         while (first > 0 && device.role(op.tuple()) == Point.Role.SENSOR && wasSeen(readings.get(first))) {
             Tuple earlier = requireNonNull(readings.get(first - 1).tuple());
             if (device.expired(readings.get(first - 1).id()) != null
+                    || brokeBetween(device, readings.get(first - 1), readings.get(first))
                     || (line.variables().isEmpty() ? !pattern.fits(earlier) : !earlier.equals(op.tuple()))) {
                 break;
             }
@@ -133,6 +136,45 @@ final class TrueStarts {
         }
         DeviceLine start = readings.get(first);
         return (wasSeen(start) ? history.takenUs(start) : start.atUs()) + TRANSIT_US;
+    }
+
+    /** A sample that is no value ends a match. Behind a lock, nothing that the device publishes shows it. */
+    private boolean brokeBetween(DeviceHistory device, DeviceLine earlier, DeviceLine later) {
+        return Times.between(
+                        device.samples(DeviceHistory.point(later.tuple())),
+                        DeviceLine::atUs,
+                        history.takenUs(earlier),
+                        history.takenUs(later))
+                .stream()
+                .anyMatch(device::isBroken);
+    }
+
+    /** A rule keeps the value of one alternative while that lasts. So another's is due only since a fitting reading last left the rest. */
+    private long passedOnUs(Commit commit, Rule rule, Line.Seek line, RecordedOp op) {
+        if (Collections.disjoint(line.variables(), Binding.signature(rule))) {
+            return 0;
+        }
+        long sinceUs = 0;
+        for (Line other : rule.when()) {
+            DeviceHistory device = history.device(other.bag());
+            if (device != null
+                    && other instanceof Line.Seek alternative
+                    && alternative.variables().equals(line.variables())
+                    && commit.attempt().ops().stream()
+                            .noneMatch(read -> read.bag().equals(device.name()) && device.senses(read.tuple()))) {
+                Pattern pattern = Binding.pattern(alternative, Map.of());
+                List<DeviceLine> samples = device.samples(DeviceHistory.point(op.tuple()));
+                for (int index = 1; index < DeviceHistory.countUpTo(samples, attemptUs(commit)); index++) {
+                    Tuple left = requireNonNull(samples.get(index - 1).tuple());
+                    if (pattern.fits(left)
+                            && !left.equals(op.tuple())
+                            && !left.equals(samples.get(index).tuple())) {
+                        sinceUs = Math.max(sinceUs, samples.get(index).atUs() + TRANSIT_US);
+                    }
+                }
+            }
+        }
+        return sinceUs;
     }
 
     private boolean wasSeen(DeviceLine reading) {
