@@ -105,7 +105,8 @@ public final class Firings {
                     bagChanged(bag, changedUs);
                     context.agenda().matchNow();
                 },
-                watermarks::gapInPause);
+                watermarks::gapInPause,
+                watermarks::datedInPause);
     }
 
     /** A paused shard logs no sample, but its rules must not miss one in silence. Gives the number up to which all have been seen. */

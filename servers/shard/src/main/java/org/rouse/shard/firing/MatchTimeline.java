@@ -414,7 +414,7 @@ final class MatchTimeline {
         }
         boolean isGuess = changedUs != null
                 && context.plan().devices().containsKey(sight.changed)
-                && context.state().device(sight.changed).isLooselyDated();
+                && watermarks.isLooselyDated(sight.changed);
         // A schedule's span that a step of the clock has passed over is dated back too, though no time has passed.
         boolean predatesTheRule = changedUs != null
                 && changedUs < startUs

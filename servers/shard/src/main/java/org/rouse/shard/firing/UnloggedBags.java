@@ -44,6 +44,10 @@ final class UnloggedBags implements Bags {
     private final LeaderContext context;
     private final BiConsumer<String, @Nullable Long> onChange;
     private final Consumer<String> onGap;
+
+    /** Hears, before each sample's changes, whether its date is a guess. */
+    private final BiConsumer<String, Boolean> onDated;
+
     private final Map<String, Said> devices = new HashMap<>();
 
     /** {@code entry} is null for a sensor without a reading. */
@@ -59,6 +63,11 @@ final class UnloggedBags implements Bags {
         boolean isInStep;
 
         int hearingsOfTheLowest;
+
+        /** The newest sample that has a date, and that date. */
+        long datedNumber;
+
+        long datedUs;
         final Map<String, Shown> sensors = new LinkedHashMap<>();
 
         /** The readings that its limits have yet to be told of, by their numbers. */
@@ -68,7 +77,12 @@ final class UnloggedBags implements Bags {
         Entry event;
     }
 
-    UnloggedBags(LeaderContext context, BiConsumer<String, @Nullable Long> onChange, Consumer<String> onGap) {
+    UnloggedBags(
+            LeaderContext context,
+            BiConsumer<String, @Nullable Long> onChange,
+            Consumer<String> onGap,
+            BiConsumer<String, Boolean> onDated) {
+        this.onDated = onDated;
         this.onGap = onGap;
         this.context = context;
         this.onChange = onChange;
@@ -76,7 +90,7 @@ final class UnloggedBags implements Bags {
 
     /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
     static Bags asLastHeard(LeaderContext context) {
-        return new UnloggedBags(context, (bag, changedUs) -> {}, bag -> {});
+        return new UnloggedBags(context, (bag, changedUs) -> {}, bag -> {}, (bag, isGuess) -> {});
     }
 
     /** Gives the number up to which it has had all the device's samples. */
@@ -99,20 +113,22 @@ final class UnloggedBags implements Bags {
             said.heardUpTo++;
             said.isInStep = true;
         }
+        Long takenUs = takenUs(device, said, sample);
         if (isNew) {
+            onDated.accept(device.getName(), sample.hasAfterPreviousMs());
             if (Watermarks.followsGap(sample)) {
                 onGap.accept(device.getName());
             }
-            show(device, said, sample);
+            show(device, said, sample, takenUs);
             if (sample.getKind() == Sample.Kind.BOOT) {
-                onChange.accept(device.getName(), takenUs(sample));
+                onChange.accept(device.getName(), takenUs);
             }
             if (sample.getKind() == Sample.Kind.OVERFLOW) {
                 raiseOverflow(device.getName());
             }
         }
         if (isNew || said.heardUpTo != before) {
-            note(device.getName(), said, takenUs(sample));
+            note(device.getName(), said, takenUs);
         }
         return said.heardUpTo;
     }
@@ -184,7 +200,7 @@ final class UnloggedBags implements Bags {
         context.log().record(Fact.newBuilder().setHeardInPause(noted));
     }
 
-    private void show(DeviceSpec device, Said said, Sample sample) {
+    private void show(DeviceSpec device, Said said, Sample sample, @Nullable Long takenUs) {
         boolean isReading = sample.getKind() == Sample.Kind.READING;
         if (!(isReading || sample.getKind() == Sample.Kind.NO_READING)
                 || sample.getPoint() < 0
@@ -198,7 +214,6 @@ final class UnloggedBags implements Bags {
                         DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + sample.getNumber()),
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
-        Long takenUs = takenUs(sample);
         if (point.getRole() == PointSpec.Role.EVENT) {
             said.event = entry;
             onChange.accept(device.getName(), takenUs);
@@ -231,8 +246,22 @@ final class UnloggedBags implements Bags {
         }
     }
 
-    private @Nullable Long takenUs(Sample sample) {
-        return sample.hasAgeMs() ? Long.valueOf(context.steadyUs() - sample.getAgeMs() * 1000) : null;
+    /** A sample from before a power cut is dated from the one before it, as the log would date it. */
+    private @Nullable Long takenUs(DeviceSpec device, Said said, Sample sample) {
+        if (!sample.hasAgeMs() && !sample.hasAfterPreviousMs()) {
+            return null;
+        }
+        long previousUs = said.datedNumber > 0 && said.datedNumber < sample.getNumber()
+                ? said.datedUs
+                : context.state().device(device.getName()).sampledUs();
+        long takenUs = sample.hasAgeMs()
+                ? context.steadyUs() - sample.getAgeMs() * 1000
+                : Math.min(context.steadyUs(), previousUs + sample.getAfterPreviousMs() * 1000);
+        if (sample.getNumber() > said.datedNumber) {
+            said.datedNumber = sample.getNumber();
+            said.datedUs = takenUs;
+        }
+        return takenUs;
     }
 
     @Override

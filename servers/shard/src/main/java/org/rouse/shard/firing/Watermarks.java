@@ -48,6 +48,7 @@ public final class Watermarks {
     private long allGapsInPauses;
 
     private static final class Hearing {
+        boolean isGuessedInPause;
         long untilUs = LineHistory.EVER_US;
         long backlogUs = LineHistory.EVER_US;
         long beforeGapUs = LineHistory.EVER_US;
@@ -172,6 +173,17 @@ public final class Watermarks {
     void heardInPause(String device, long takenUs) {
         Hearing hearing = hearing(device);
         hearing.untilUs = Math.max(hearing.untilUs, takenUs);
+    }
+
+    void datedInPause(String device, boolean isGuess) {
+        hearing(device).isGuessedInPause = isGuess;
+    }
+
+    /** Whether the date of the device's newest sample is only the earliest that it can have. */
+    boolean isLooselyDated(String device) {
+        return context.isPaused()
+                ? hearing(device).isGuessedInPause
+                : context.state().device(device).isLooselyDated();
     }
 
     /** A paused shard has heard that the device was blind since its last sample. Call it before that moves the watermark. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
@@ -112,7 +111,6 @@ class PausedTimersTest {
     }
 
     @Test
-    @KnownBug(name = "pause-forgets-a-blind-alternative", failsWith = "once-a-match")
     void aMatchThatAnUnpoweredAlternativeCarriedIntoAPauseHasNoUnmarkedRepeat() {
         Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
                 .fault("at: 10s, do: jam, target: device a/y, for: 46s")
