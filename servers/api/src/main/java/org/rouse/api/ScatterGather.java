@@ -69,7 +69,12 @@ final class ScatterGather {
                 replies.forEach((building, reply) -> mostBytes.merge(building, reply.getNeedsBytes(), Math::max));
                 then(then);
             } else {
-                then.accept(replies);
+                LargeAnswerTurns.take(
+                        call,
+                        replies.values().stream()
+                                .mapToLong(ShardReply::getSerializedSize)
+                                .sum(),
+                        () -> then.accept(replies));
             }
         });
     }

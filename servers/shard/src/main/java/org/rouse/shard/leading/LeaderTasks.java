@@ -263,13 +263,15 @@ public final class LeaderTasks {
     }
 
     private void endTurn() {
-        safetyTime.renew();
-        startTime.renew();
-        backlogTime.renew();
-        spareTime.renew();
+
         safetyStarted = 0;
         backlogShare = Math.max(LEAST_OF_THE_BACKLOG_A_TURN, MOST_STARTS_A_TURN - started);
         started = 0;
         turnOpen = false;
+        for (TurnBudget budget : List.of(safetyTime, startTime, backlogTime, spareTime)) {
+            if (budget.renew()) {
+                openTurn();
+            }
+        }
     }
 }

@@ -54,7 +54,13 @@ public final class RequestTurns {
         work.run();
         long tookUs = loop.nowUs() - beganUs;
         budget.spend(tookUs);
-        if (tookUs > 0 && !turnOpen) {
+        if (tookUs > 0) {
+            openTurn();
+        }
+    }
+
+    private void openTurn() {
+        if (!turnOpen) {
             turnOpen = true;
             loop.execute(() -> agenda.runQuietly(this::beginTurn));
         }
@@ -62,7 +68,9 @@ public final class RequestTurns {
 
     private void beginTurn() {
         turnOpen = false;
-        budget.renew();
+        if (budget.renew()) {
+            openTurn();
+        }
         serveNext();
     }
 

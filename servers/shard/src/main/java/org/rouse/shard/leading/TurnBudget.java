@@ -5,6 +5,8 @@ final class TurnBudget {
     /** A commit takes about five turns. */
     private static final long MOST_US = 20_000;
 
+    private static final int MOST_TURNS_OWED = 10;
+
     private long spentUs;
 
     boolean hasTime() {
@@ -15,7 +17,9 @@ final class TurnBudget {
         spentUs += us;
     }
 
-    void renew() {
-        spentUs = 0;
+    /** What a long task has overdrawn is paid off in the next turns. Returns whether one is needed for that. */
+    boolean renew() {
+        spentUs = Math.max(0, Math.min(spentUs, MOST_TURNS_OWED * MOST_US) - MOST_US);
+        return spentUs > 0;
     }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,10 +54,10 @@ final class Admission {
     private final SettingReads settingReads;
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
-    private final Map<String, TreeSet<Branch>> queues = new HashMap<>();
+    private final Map<String, SortedSet<Branch>> queues = new HashMap<>();
 
     /** The {@code safety} branches of each queue. */
-    private final Map<String, TreeSet<Branch>> safetyQueues = new HashMap<>();
+    private final Map<String, SortedSet<Branch>> safetyQueues = new HashMap<>();
 
     Admission(
             LeaderContext context,
@@ -97,13 +98,13 @@ final class Admission {
         branch.unbound = List.of();
     }
 
-    private static void enqueue(Map<String, TreeSet<Branch>> byBag, String bag, Branch branch) {
+    private static void enqueue(Map<String, SortedSet<Branch>> byBag, String bag, Branch branch) {
         byBag.computeIfAbsent(bag, any -> new TreeSet<>(Comparator.comparing((Branch queued) -> queued.rank)))
                 .add(branch);
     }
 
-    private static boolean dequeue(Map<String, TreeSet<Branch>> byBag, String bag, Branch branch) {
-        TreeSet<Branch> queue = byBag.get(bag);
+    private static boolean dequeue(Map<String, SortedSet<Branch>> byBag, String bag, Branch branch) {
+        SortedSet<Branch> queue = byBag.get(bag);
         if (queue == null || !queue.remove(branch)) {
             return false;
         }
@@ -123,7 +124,7 @@ final class Admission {
     /** The younger ones that wait for this holder should let their devices go. An older one has stopped it, and is next. */
     void inDoubt(Branch holder) {
         for (String bag : holder.claims.keySet()) {
-            TreeSet<Branch> queue = queues.get(bag);
+            SortedSet<Branch> queue = queues.get(bag);
             if (queue != null && holder.rank.isBefore(queue.first().rank)) {
                 freed(bag);
             }
@@ -141,7 +142,7 @@ final class Admission {
     }
 
     private void serveSafety(String bag) {
-        TreeSet<Branch> queue = safetyQueues.get(bag);
+        SortedSet<Branch> queue = safetyQueues.get(bag);
         if (queue != null) {
             attempt(queue.first());
         }
@@ -152,7 +153,7 @@ final class Admission {
      * would have the bag again by then, round after round.
      */
     private void serve(String bag, boolean atEnd) {
-        TreeSet<Branch> queue = queues.get(bag);
+        SortedSet<Branch> queue = queues.get(bag);
         Branch passer = queue == null ? null : counterBatches.passer(queue, bag);
         if (passer != null) {
             attempt(passer);
@@ -178,7 +179,7 @@ final class Admission {
         Set<Branch> obstacles = new LinkedHashSet<>();
         boolean passes = false;
         for (String bag : bags) {
-            TreeSet<Branch> queue = (branch.urgency == Urgency.SAFETY ? safetyQueues : queues).get(bag);
+            SortedSet<Branch> queue = (branch.urgency == Urgency.SAFETY ? safetyQueues : queues).get(bag);
             if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.claims.containsKey(bag)) {
                 if (counterBatches.mayPass(branch, queue.first(), bag)) {
                     passes = true;
