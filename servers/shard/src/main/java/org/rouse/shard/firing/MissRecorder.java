@@ -467,15 +467,19 @@ final class MissRecorder {
         if (lastedUs < Math.max(dwellUs, mayBeUnread ? FIRST_READING_US : 0)) {
             return !takeover.lasts();
         }
-        String doubt = "the match before it may have ended while ";
-        if (takeover.before() == LineHistory.Watch.OBSERVED
-                && takeover.awaited().equals(takeover.carriers())) {
-            lacksAnswers(doubt, takeover.unheard(), true);
-        } else {
-            failures.mayHaveMissed(rule, doubt + FailureLog.wentUnheard(takeover.unheard()), takeover.unheard(), true);
-        }
+        doubt(takeover, "the match before it may have ended while ", true);
         history.settle(takeover.atUs());
         return true;
+    }
+
+    private void doubt(Takeover takeover, String doubt, boolean needsRecord) {
+        if (takeover.before() == LineHistory.Watch.OBSERVED
+                && takeover.awaited().equals(takeover.carriers())) {
+            lacksAnswers(doubt, takeover.unheard(), needsRecord);
+        } else {
+            failures.mayHaveMissed(
+                    rule, doubt + FailureLog.wentUnheard(takeover.unheard()), takeover.unheard(), needsRecord);
+        }
     }
 
     /** An edit cuts the questions short, so it blames only the devices that are known to be out of touch. */
@@ -497,11 +501,7 @@ final class MissRecorder {
                 ? takeover.joiner().at(takeover.atUs() - 1).atUs()
                 : takeover.atUs();
         if (untilUs - timeline.beganUs(match) >= dwellUs) {
-            failures.mayHaveMissed(
-                    rule,
-                    "its match may have ended and begun again while " + FailureLog.wentUnheard(takeover.unheard()),
-                    takeover.unheard(),
-                    !history.wasAttempted(match));
+            doubt(takeover, "its match may have ended and begun again while ", !history.wasAttempted(match));
             history.settle(match.beginUs());
         }
     }

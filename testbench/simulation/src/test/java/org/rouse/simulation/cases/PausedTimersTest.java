@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
@@ -128,6 +130,19 @@ class PausedTimersTest {
         assertThat(stories(stage)).containsOnlyOnce("committed").doesNotContain("missed");
     }
 
+    @Test
+    void anEditBlamesNoHealthySensorThatWasYetToBeAsked() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
+                .at(14_000, PausedTimersTest::disable)
+                .sample(24_000, "a/x", 1, "")
+                .sample(36_000, "a/y", 1, "")
+                .at(44_000, this::edit);
+
+        assertThat(stage.play(120).attempts("purge"))
+                .isNotEmpty()
+                .allMatch(attempt -> attempt.doubt().unheard().isEmpty());
+    }
+
     private Stage editedWhileUnheard(String alsoWhen, int endsMs, boolean failsOver) {
         Stage stage = room("when for 16s; rd a/x (\"v\", > 0)" + alsoWhen)
                 .fault("at: 5s, do: jam, target: device a/x, for: 45s")
@@ -155,6 +170,14 @@ class PausedTimersTest {
     private static void pause(SimulatedCampus campus) {
         campus.note(FaultLine.Target.BUILDING, "a", "pause", true);
         CompletableFuture<?> unused = orders(campus).pause(List.of("a"), "ann", "a drill");
+    }
+
+    private static void disable(SimulatedCampus campus) {
+        ShardRequest request = ShardRequest.newBuilder()
+                .setDisable(Disable.newBuilder().setRule("purge").setBy("ann").setForMs(600_000))
+                .build();
+        campus.note(FaultLine.Target.RULE, "purge", "disable", true);
+        CompletableFuture<?> unused = campus.request("a", request);
     }
 
     private static void resume(SimulatedCampus campus) {
