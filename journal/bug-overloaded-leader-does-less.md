@@ -23,3 +23,5 @@ Those are single runs on a busy machine, each calibrated for itself, so they sho
 **Test.** `ShardBenchTest.aLeaderWithTwiceTheWorkThatItCanDoSpendsNoMoreOnACommit`.
 
 **Credits** have since replaced the gap between reports. By themselves they held [only in simulation](credits.md). [With the congestion mended](congestion.md), a real leader keeps 74% of its best at five times that load, and 41% at ten times.
+
+**The waits of `safety`** behind other work have [an entry of their own](bug-safety-waits-behind-a-flood.md). The expected failure is about throughput alone.

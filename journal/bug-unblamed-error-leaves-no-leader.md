@@ -14,5 +14,10 @@ This was first rejected as giving wrong answers. That holds only for some duties
 **Test.** `InternalErrorTest.anErrorThatRepeatsInADutyThatCanWaitDoesNotKeepItsBuildingFromServing`, and the one after it. No test plants an error in the hearing of a cell.
 The test that errors come only once a second now plants its error in the takeover, with the same bounds.
 
+**The clock.** A takeover also turns the clock, and did so outside its duty. So an error there still left no leader. It is now blamed on the duty
+(`InternalErrorTest.anErrorInTheClockThatAlsoMeetsEachTakeoverLeavesALeaderThatSaysWhy`). The two tests that planted their error there now plant it in the next step of the takeover, with the same bounds.
+
 **Still open.** An error in what a leader cannot do without: taking over, logging, or sending. Leaving that out leaves no leader either. Nor is a task named that a duty, a timer or another shard's message only queues,
 unless it is for a rule or a transaction. `InternalErrorTest.anErrorThatMeetsEveryLeaderDoesNotKeepItsBuildingFromServing` is the expected failure.
+
+Serving on regardless was passed over. An exception does not say whether the step was harmless, or left a prepared transaction unknown to the leader, which would then give its tuples to another.

@@ -11,17 +11,20 @@ If they would use the same tuple, the taker waits. Trying the lines, and not onl
 
 **Cost.** A rival waits for two looks if the `safety` transaction is stuck on something else, and for 500 ms if that has ended unheard.
 
-**Limits.** Nothing is kept for a waiter whose search tries over 200 tuples, nor by a new leader until the waiter's next look. A home that is over about 150 ms away by round trip may come too late.
-
 **Test.** `AwaitedTupleTest.aSafetyRequestGetsAnAwaitedTupleThatComesInAnotherBuilding`, at round trips up to 100 ms. The three after it bound the cost.
 
-## Still open
+## Distant homes
 
-At a round trip of 400 ms, a `comfort` request gets a tuple that comes 430 ms after the `safety` request was made. `AwaitedTupleTest` has the expected failure.
+At a round trip of 400 ms, a `comfort` request still got a tuple that came 430 ms after the `safety` request was made. The home first asks what the names mean, so its first look arrived after 600 ms.
 
-The guess that the tuple is kept too briefly was wrong: keeping it for longer changed nothing, and was undone. The home first asks what the names mean, so its first look arrives after 600 ms.
-A tuple that comes after that goes to the `safety` request, at round trips of 200 to 500 ms (`aDistantSafetyRequestGetsATupleThatItHasLookedFor`).
+That question now carries the transaction's patterns, and whatever fits is kept until its first look. Tuples are kept for 500 ms and four measured round trips. If a waiter's search
+is longer than 200 tuples, the tuple in question is tried by itself. A rival can thus wait for up to 3.5 s on a very slow link. `AwaitedTupleTest` has a case for each.
 
-Until then the tuple's shard cannot tell this run from one in which a `comfort` request asked for the name. Sending the lines with that question would shorten the gap by a round trip, but not close it.
+A request on two buildings that never committed at a round trip of 600 ms was the test's error. Its nodes did not measure their links, as real ones do, so each gave the other up after 450 ms.
+With that measure it commits within its 5 s.
 
-At a round trip of 600 ms, the same request did not commit in its 5 s even with the tuple there and no rival. That is not traced.
+## The limit
+
+In one run a `safety` request has been made, and its first word is still on its way to the tuple's leader. In the other there is no such request. That leader has heard the same in both,
+and must give the tuple to `comfort` in the second. A new leader is in the same place until the waiter's next look, and so is a building that the transaction has yet to come to.
+No tuple is taken twice, and the `safety` request goes on waiting, or aborts with the line that it could not meet.

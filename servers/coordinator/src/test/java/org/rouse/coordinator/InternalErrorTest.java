@@ -246,6 +246,20 @@ class InternalErrorTest {
     }
 
     @Test
+    void anErrorInTheClockThatAlsoMeetsEachTakeoverLeavesALeaderThatSaysWhy() {
+        apply("");
+        cluster.plantedError = stack -> stack.contains("ClockBag.tick");
+        cluster.clock.advance(45 * SECOND_US);
+        assertThat(cluster.await(cluster.submit(1, "b1", "k1", "put b1/notes (3)"))
+                        .getUnavailable())
+                .contains("the clock keeps meeting an internal error");
+
+        cluster.plantedError = null;
+        cluster.clock.advance(70 * SECOND_US);
+        assertCommits("k1", "put b1/notes (3)");
+    }
+
+    @Test
     void anErrorThatRepeatsInADutyThatCanWaitDoesNotKeepItsBuildingFromServing() {
         apply("");
         cluster.plantedError = stack -> stack.contains("HoldEndings.tick");
@@ -280,7 +294,7 @@ class InternalErrorTest {
 
     /** One error in a tick ends the leader that there is. */
     private void failEachLeaderAsItTakesOver() {
-        cluster.plantedError = stack -> stack.contains("ClockBag.followPlan") || stack.contains("HoldEndings.tick");
+        cluster.plantedError = stack -> stack.contains("HealthBag.followPlan") || stack.contains("HoldEndings.tick");
     }
 
     private void assertAnswered() {

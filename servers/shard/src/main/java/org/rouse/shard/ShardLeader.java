@@ -161,7 +161,7 @@ final class ShardLeader {
         recoveryHandler = new RecoveryHandler(context, cells, healthBag, pages, this::heardInPause);
         leases = new Leases(context, cells, recoveryHandler);
         release = host.release();
-        planSwitch = new PlanSwitch(context, release, participant, this::followPlan);
+        planSwitch = new PlanSwitch(context, release, participant, () -> followPlan(clock::followPlan));
         parcels = new ParcelReceiver(context, home, firings::arrived, planSwitch);
         renameGuard = new RenameGuard(context, host, planSwitch);
         handovers = new Handovers(context, peers, cells);
@@ -201,7 +201,7 @@ final class ShardLeader {
             // The matches that the last leader left are seen before the clock, or anything else, can end them.
             firings.followPlan();
             context.agenda().matchNow();
-            followPlan();
+            followPlan(() -> vital("the clock", clock::followPlan));
             context.ticker().start(this::tick);
         });
     }
@@ -487,12 +487,13 @@ final class ShardLeader {
         followUps.changed(txn);
     }
 
-    private void followPlan() {
+    /** An error in the clock is that duty's at a takeover, and the new site's at an edit. */
+    private void followPlan(Runnable theClock) {
         context.trace().renumber(context.plan().numbers());
         cells.followPlan();
         participant.sweeps().followPlan();
         participant.devices().followPlan();
-        clock.followPlan();
+        theClock.run();
         healthBag.followPlan();
         firings.followPlan();
         controls.followPlan();

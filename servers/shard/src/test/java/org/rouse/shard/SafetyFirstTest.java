@@ -80,6 +80,18 @@ class SafetyFirstTest {
         assertThat(keysCommitted()).hasSize(101);
     }
 
+    @Test
+    void aLesserHolderThatRanksAsOlderHoldsUpSafetyForHalfASecond() {
+        campus.gateway("a").mute.add("a/lamp");
+        campus.submit("old", "put a/fan (\"v\", 1); put a/lamp (\"v\", 1)", Urgency.COMFORT);
+        campus.pass(50);
+        campus.suspendedUs += 40_000_000;
+        campus.submit("safety", "put a/fan (\"v\", 2)", Urgency.SAFETY);
+        campus.pass(600);
+
+        assertThat(keysCommitted()).containsExactly("safety");
+    }
+
     private void flood(int count, String lines, Urgency urgency) {
         IntStream.range(0, count).forEach(number -> campus.submit("flood" + number, lines, urgency));
     }

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Lists;
@@ -32,10 +33,16 @@ import org.rouse.shard.state.Lists;
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
  *
  * <p>A {@code safety} branch passes the lesser ones in a queue even if they are older, as they are once it has waited for a tuple.
+ * With its head start it also makes an older lesser holder give way, sooner than that could do the same to it.
  */
 final class Admission {
     private static final long PATIENCE_WITH_RADIO_US = 300_000;
     private static final long PATIENCE_US = 5_000;
+
+    /** Enough for one round of a lesser transaction that has been retried until it outranks {@code safety}. */
+    private static final long SAFETYS_PATIENCE_US = 500_000;
+
+    private static final long PATIENCE_WITH_SAFETY_US = 4 * SAFETYS_PATIENCE_US;
 
     /** A branch of another shard logs its promise, its home logs the decision, and the word goes there and back. */
     private static final int COMMITS_TO_END = 3;
@@ -270,8 +277,8 @@ final class Admission {
     }
 
     /** Rooms that command one fan come in the order of their sensors' votes, and none has a reason to push the others aside. */
-    private static boolean mayFollow(Branch branch, Branch holder, boolean commands) {
-        return holder.rank.isBefore(branch.rank)
+    private boolean mayFollow(Branch branch, Branch holder, boolean commands) {
+        return (holder.rank.isBefore(branch.rank) && !overrules(branch, holder))
                 || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
     }
 
@@ -333,9 +340,8 @@ final class Admission {
      * members back to the radio, to return as the older ones and break up the next.
      */
     private void displaceYounger(Branch branch, Set<Branch> obstacles) {
-        int younger = (int) obstacles.stream()
-                .filter(other -> branch.rank.isBefore(other.rank))
-                .count();
+        int younger = (int)
+                obstacles.stream().filter(other -> displaces(branch, other)).count();
         if (younger > 0 && younger < branch.youngerHolders) {
             branch.youngerHolders = younger;
             branch.stuckSinceUs = context.steadyUs();
@@ -343,7 +349,7 @@ final class Admission {
         long waitedUs = context.steadyUs() - branch.stuckSinceUs;
         long againInUs = Long.MAX_VALUE;
         for (Branch other : obstacles) {
-            if (branch.rank.isBefore(other.rank) && other.end == null) {
+            if (displaces(branch, other) && other.end == null) {
                 long leftUs = patienceUs(branch, other) - waitedUs;
                 if (leftUs > 0) {
                     againInUs = Math.min(againInUs, leftUs);
@@ -362,17 +368,31 @@ final class Admission {
         branch.patience = stillQueued ? context.agenda().after(againInUs, () -> attempt(branch)) : null;
     }
 
+    private boolean displaces(Branch branch, Branch other) {
+        return branch.rank.isBefore(other.rank) || overrules(branch, other);
+    }
+
+    /** Whether it is a {@code safety} branch with its head start, and the other a lesser one. Its home's clock may differ from this one. */
+    private boolean overrules(Branch branch, Branch other) {
+        return branch.urgency == Urgency.SAFETY
+                && other.urgency != Urgency.SAFETY
+                && context.loop().wallUs() - branch.rank.atUs() >= Rank.headStartUs(Urgency.SAFETY) / 2;
+    }
+
     /** A round that has woken devices is dear to repeat, and usually about to end. A slow log makes that end later. */
-    private long patienceUs(Branch older, Branch younger) {
-        if (older.urgency == Urgency.SAFETY && younger.urgency != Urgency.SAFETY) {
-            return 0;
+    private long patienceUs(Branch waiter, Branch holder) {
+        if (waiter.urgency == Urgency.SAFETY && holder.urgency != Urgency.SAFETY) {
+            return waiter.rank.isBefore(holder.rank) ? 0 : SAFETYS_PATIENCE_US;
+        }
+        if (overrules(holder, waiter)) {
+            return PATIENCE_WITH_SAFETY_US;
         }
         // Without devices a round is cheap to repeat, and may be waiting for the older one in another shard.
-        if (younger.request.getWidth() == 0) {
+        if (holder.request.getWidth() == 0) {
             return PATIENCE_US;
         }
         boolean pastBinding =
-                younger.wantsVotes() || younger.claims.values().stream().anyMatch(BagClaim::wasAsked);
+                holder.wantsVotes() || holder.claims.values().stream().anyMatch(BagClaim::wasAsked);
         long forTheLogUs = Math.min(COMMITS_TO_END * context.leaderLag().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
         return forTheLogUs + (pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }
