@@ -44,7 +44,7 @@ public final class Mesh implements Transport {
     /** A coordinator that answers late is short of time, and the probes of hundreds of gateways would take the rest. */
     private static final int TRIPS_EXCUSED = 8;
 
-    private static final long MOST_EXCUSED_US = 3_000_000;
+    static final long MOST_EXCUSED_US = 3_000_000;
 
     private static final byte BEAT = 0;
     private static final byte PROBE = 1;
@@ -211,7 +211,12 @@ public final class Mesh implements Transport {
             if (!coordinator && relay == null && tookUs >= PROBE_EVERY_US && tookUs < KNOWN_US) {
                 link.probeReturnedLate(nowUs + Math.min(TRIPS_EXCUSED * tookUs, MOST_EXCUSED_US));
             } else {
-                link.probeReturned(relay, isLost(link, nowUs));
+                // A relay that is behind returns a probe long after its twin has shown that there is no need for it.
+                boolean isStale = tookUs > 0 && link.isProvenSince(stamp.sentUs());
+                link.probeReturned(relay, isLost(link, nowUs) && !isStale);
+            }
+            if (tookUs > 0) {
+                link.prove(relay, stamp.sentUs());
             }
         } else if (bytes[0] == BEAT && link.toCoordinator && stamp.messageBytes() == 1 + Long.BYTES) {
             long roundTripUs = nowUs - stamp.echoUs() - ByteBuffer.wrap(bytes).getLong(1);

@@ -20,6 +20,10 @@ final class MeshRoute {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOTHING_OWED = Long.MAX_VALUE / 2;
     private static final int PROBES_TO_RETURN = 5;
+
+    /** A node that was found to be slow still is, if its echo is this old. */
+    private static final long LATE_ECHO_US = 500_000;
+
     private static final long BREAK_US = 6 * Mesh.BEAT_US;
 
     final String node;
@@ -29,6 +33,11 @@ final class MeshRoute {
     private Route route = new Route(null, 0);
     private long usedUs = NEVER;
     private long unansweredSinceUs = NOTHING_OWED;
+
+    /** When the newest message or probe was sent that is known to have got through by the present route. */
+    private long provenUs = NEVER;
+
+    private long movedOnUs = NEVER;
     private long probedUs = NEVER;
     private long patientUntilUs = NEVER;
     private int directProbesBack;
@@ -99,13 +108,39 @@ final class MeshRoute {
         heardUs = Math.max(heardUs, nowUs);
         echoUs = stamp.sentUs();
         // An echo from the future was meant for an earlier life, which had another clock.
-        if (stamp.echoUs() >= unansweredSinceUs && stamp.echoUs() <= nowUs) {
-            unansweredSinceUs = NOTHING_OWED;
+        if (stamp.echoUs() <= nowUs) {
+            hearEcho(stamp.echoUs(), nowUs);
         }
         if (!toCoordinator) {
             goThrough(relay);
         }
         return true;
+    }
+
+    /** A node that is behind echoes what was sent long ago. While its echo moves on, the route works, and a search would only add to its queue. */
+    private void hearEcho(long sentUs, long nowUs) {
+        if (sentUs >= unansweredSinceUs) {
+            unansweredSinceUs = NOTHING_OWED;
+        }
+        if (sentUs > provenUs) {
+            provenUs = sentUs;
+            movedOnUs = nowUs;
+            if (nowUs < patientUntilUs && nowUs - sentUs >= LATE_ECHO_US) {
+                patientUntilUs = Math.max(patientUntilUs, nowUs + Math.min(nowUs - sentUs, Mesh.MOST_EXCUSED_US));
+            }
+        }
+    }
+
+    /** Whether a probe that was sent then can tell nothing new, as the present route has carried something since. */
+    synchronized boolean isProvenSince(long sentUs) {
+        return provenUs >= sentUs;
+    }
+
+    /** A probe that was sent then has returned by this way. */
+    synchronized void prove(@Nullable String relay, long sentUs) {
+        if (Objects.equals(relay, route.relay)) {
+            provenUs = Math.max(provenUs, sentUs);
+        }
     }
 
     synchronized long heardUs() {
@@ -127,7 +162,7 @@ final class MeshRoute {
 
     /** For how long nothing that was sent is known to have arrived. Negative if all has. */
     synchronized long unansweredUs(long nowUs) {
-        return nowUs - unansweredSinceUs;
+        return nowUs - Math.max(unansweredSinceUs, movedOnUs);
     }
 
     /** Nobody wants the node now, so its silence is not held against the next message. */

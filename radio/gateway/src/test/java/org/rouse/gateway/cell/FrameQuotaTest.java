@@ -39,6 +39,19 @@ class FrameQuotaTest {
         assertThat(openedOfFifty(voter)).isEqualTo(2);
     }
 
+    @Test
+    void aDeviceThatNeverSpeaksFirstInATurnIsStillHeardEveryFewSeconds() {
+        Peer locked = peer();
+        int opened = 0;
+        for (int second = 0; second < 12; second++) {
+            openedOfFifty(peer());
+            opened += ration.allows(locked) ? 1 : 0;
+            clock.advance(1_000_000);
+        }
+
+        assertThat(opened).isEqualTo(3);
+    }
+
     private long openedOfFifty(Peer peer) {
         return IntStream.range(0, 50).filter(frame -> ration.allows(peer)).count();
     }

@@ -21,6 +21,7 @@ final class FiringBackoff {
     private static final long LONGEST_PAUSE_US = 2_000_000;
     private static final long LONGEST_PAUSE_AFTER_RADIO_US = 6_000_000;
     private static final long LONGEST_WAIT_FOR_NEWS_US = 60_000_000;
+    private static final long LONGEST_ASIDE_US = 20_000_000;
     private static final int LONGEST_CASCADE = 32;
     private static final long THROTTLED_EVERY_US = 1_000_000;
     /** A loop that wakes devices slows down to this, at which it costs about their allowance. */
@@ -48,6 +49,7 @@ final class FiringBackoff {
     private long earliestUs;
 
     private @Nullable String blamed;
+    private boolean standsAside;
     private int failures;
     private long startedUs = Long.MIN_VALUE / 2;
     private long committedUs = Long.MIN_VALUE / 2;
@@ -231,6 +233,22 @@ final class FiringBackoff {
         }
     }
 
+    /** Pauses until {@link ShedRules} calls the rule back. */
+    void standAside() {
+        endPause();
+        pauseFor(jittered(LONGEST_ASIDE_US));
+        standsAside = true;
+    }
+
+    boolean standsAside() {
+        return standsAside;
+    }
+
+    void callBack() {
+        endPause();
+        onResume.run();
+    }
+
     /** The next match starts with a clean slate. */
     void matchEnded() {
         forgetFailures();
@@ -305,6 +323,7 @@ final class FiringBackoff {
     }
 
     private void endPause() {
+        standsAside = false;
         if (pause != null) {
             pause.cancel();
             pause = null;

@@ -62,6 +62,7 @@ public final class Firings {
     final FailureLog failures;
     final UnloggedBags unlogged;
     final PassedSpans spans;
+    final ShedRules shedRules;
     final Watermarks watermarks;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final BagMap<List<Trigger>> watching = new BagMap<>();
@@ -96,6 +97,7 @@ public final class Firings {
         this.random = random;
         failures = new FailureLog(context, home);
         spans = new PassedSpans(context);
+        shedRules = new ShedRules(context, home::isShortOfTime);
         unlogged = new UnloggedBags(
                 context,
                 (bag, changedUs) -> {

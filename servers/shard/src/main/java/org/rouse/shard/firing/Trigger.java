@@ -51,6 +51,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     /** So many of the tuples that were queued behind a superseded firing get a record each. */
     private static final int MOST_RECORDED = 256;
 
+    /** A match has a result within 30 s, of which its report may have spent 20 at a gateway. */
+    private static final long OVERDUE_US = 15_000_000;
+
     final Firings firings;
     final LeaderContext context;
     /** The hash of the rule's text. */
@@ -101,6 +104,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     private Loop.@Nullable Timer enabling;
 
+    private long resultUs = Long.MIN_VALUE / 2;
     private boolean retired;
     private boolean wasLeaving;
     private boolean awaitsARestore;
@@ -295,6 +299,14 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     }
 
     @Override
+    public final boolean isOverdueForAResult() {
+        return owed != null
+                && !owed.isOnRecord()
+                && rule.priority() != Priority.MANUAL
+                && context.steadyUs() - Math.max(owed.matchUs, resultUs) >= OVERDUE_US;
+    }
+
+    @Override
     public final boolean wasHeld() {
         return held.wasHeld();
     }
@@ -465,6 +477,7 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     @Override
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
+        resultUs = decision != null ? context.steadyUs() : resultUs;
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             inputs.noteGone(decision.getOpsList());
             loopSense.committed();
@@ -473,6 +486,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
         } else if (decision != null) {
             choice.aborted(decision);
             firingBackoff.aborted(decision, transaction.reachedDevices(), bags.size() >= WideRounds.FEWEST_DEVICES);
+            if (transaction.lacksATurn()) {
+                firings.shedRules.shed(this, decision.getBag());
+            }
         }
         firings.review(this);
     }

@@ -24,7 +24,7 @@ import org.rouse.tuples.Value;
 
 /**
  * Starts the time of a long hold that came with a snapshot, and releases each when it is up. The device has mostly ended it and said
- * so already, but one that lost power has not. The release is an ordinary transaction, and is tried until it commits or the hold
+ * so already, but one that lost power has not. The release goes ahead of new work, and is tried until it commits or the hold
  * is replaced.
  */
 public final class HoldEndings {
@@ -123,6 +123,11 @@ public final class HoldEndings {
         @Override
         public ErrorSource.Input culprit() {
             return ErrorSource.holdsOn(hold.getBag());
+        }
+
+        @Override
+        public boolean endsAcceptedWork() {
+            return true;
         }
 
         /** The owner may have held the output afresh meanwhile. If the device has just ended the hold, the release does no harm. */

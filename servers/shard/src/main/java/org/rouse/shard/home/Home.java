@@ -30,6 +30,7 @@ public final class Home {
     final ChannelTurns turns;
     final Rendezvous rendezvous = new Rendezvous();
     final LateFailures lateFailures;
+    private final Cells cells;
     private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 
@@ -38,6 +39,7 @@ public final class Home {
         turns = new ChannelTurns(context, cells, participant::isBeingAsked);
         this.context = context;
         this.peers = peers;
+        this.cells = cells;
         this.participant = participant;
         lateFailures = new LateFailures(context::steadyUs);
         meanings = new NameResolver(context, peers, sites);
@@ -64,6 +66,15 @@ public final class Home {
 
     public ChannelTurns turns() {
         return turns;
+    }
+
+    /** Whether this leader or the cell's gateway is short of processor time. */
+    public boolean isShortOfTime(String cell) {
+        return isShortOfTime() || cells.strain(cell) > 0;
+    }
+
+    boolean isShortOfTime() {
+        return cells.intake().isLimited();
     }
 
     public int undecided() {

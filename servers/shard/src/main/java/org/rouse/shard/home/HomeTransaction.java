@@ -69,6 +69,10 @@ public final class HomeTransaction {
             .setReason(Reason.DEADLINE)
             .setDetail("it never had its turn")
             .build();
+
+    /** What last stopped a round that had woken devices. If those rounds open a breaker, this is the attempt's cause, and not the battery. */
+    private @Nullable Progress failedOf;
+
     private Loop.Timer deadline;
     private long deadlineUs;
     /** The firings of the same rule just before and after this one, which commit in that order. */
@@ -103,6 +107,11 @@ public final class HomeTransaction {
 
     public boolean reachedDevices() {
         return reachedDevices;
+    }
+
+    /** Whether the transaction waits for a turn, or has been shed for lack of one. */
+    public boolean lacksATurn() {
+        return round == null && obstacle.getReason() == Reason.OVERLOAD && work.urgency() != Urgency.SAFETY;
     }
 
     /** Whether the transaction has waited out its deadline and woken nobody. That was as good as a pause, and cost no battery anything. */
@@ -277,6 +286,7 @@ public final class HomeTransaction {
         if (why.getHeld()) {
             keptWaiting();
         }
+        failedOf = reachedDevices && takes() != null ? why : failedOf;
         boolean inWhen = script.isInWhen(step);
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         retryPolicy.stopped(script, why, step, takes() != null);
@@ -391,10 +401,13 @@ public final class HomeTransaction {
                     return;
                 }
             }
-            Progress crowded = home.turns.take(this, script);
+            Progress crowded = work.owner().endsAcceptedWork() ? null : home.turns.take(this, script);
             if (crowded != null) {
                 if (home.turns.comesSoon(this)) {
                     home.participant.devices().keepOffers(script.homeBags());
+                } else if (home.isShortOfTime() && work.owner().isOverdueForAResult()) {
+                    abort(crowded);
+                    return;
                 }
                 obstacle = crowded;
                 keepItsStart();
@@ -481,7 +494,8 @@ public final class HomeTransaction {
     private void expire() {
         if (!ended) {
             retryPolicy.ranOutOfTime();
-            abort(obstacle());
+            Progress last = obstacle();
+            abort(last.getReason() == Reason.BUDGET && failedOf != null ? failedOf : last);
         }
     }
 

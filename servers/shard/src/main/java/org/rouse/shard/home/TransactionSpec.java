@@ -104,6 +104,16 @@ public record TransactionSpec(
             return false;
         }
 
+        /** Whether the work ends what an earlier commit began. It then waits for no turn, since that commit's time limit is running. */
+        default boolean endsAcceptedWork() {
+            return false;
+        }
+
+        /** Whether its cause has waited so long for any result that it is refused at once if its leader has no time for it. */
+        default boolean isOverdueForAResult() {
+            return false;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;
