@@ -36,4 +36,4 @@ device's level. The hour at 720 ms now has 87,547 µC of waste, and those at 640
 ## How it was mended
 
 In one hour a valve had 123 wake calls for seven rounds. By reading, a release that comes seconds late needs a call, the device answers a call with a new vote, and that is declined as late.
-The gateway now books a vote at a call that is declined after 200 ms or more with the unused offers, and briefs the device to give none while the log is slow. With that and [the breaker](breaker.md), the hours at 720 and 940 ms hold. That at 530 ms was not run again.
+The gateway now books a vote at a call that is declined after 200 ms or more with the unused offers, and briefs the device to give none while the log is slow. With that and [the breaker](breaker.md), the hours at 720 and 940 ms hold. That at 530 ms was run again after 0.4.0, and holds too. `PacingLimitsTest` keeps it.

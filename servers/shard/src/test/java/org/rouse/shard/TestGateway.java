@@ -270,6 +270,12 @@ final class TestGateway {
         }
     }
 
+    /** No device is mute any longer, and all that they owe arrives at one instant. */
+    void answerAllAtOnce() {
+        mute.clear();
+        List.copyOf(unanswered).forEach(this::answer);
+    }
+
     private void answer(ShardItem item) {
         String device = device(item);
         if (!unanswered.contains(item)) {

@@ -54,6 +54,7 @@ public final class HealthBag implements Cells.Listener {
     private final Participant participant;
     private final Devices devices;
     private final LivenessProbes livenessProbes;
+    private final SilentDevices silentDevices;
     private final WiredContacts wiredContacts;
     private final Watermarks watermarks;
     private final Consumer<String> onDiagnosed;
@@ -80,6 +81,7 @@ public final class HealthBag implements Cells.Listener {
         this.participant = participant;
         this.devices = participant.devices();
         this.livenessProbes = new LivenessProbes(context, cells);
+        this.silentDevices = new SilentDevices(context, cells);
         this.wiredContacts = new WiredContacts(context, cells);
     }
 
@@ -133,6 +135,7 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
+        silentDevices.tick();
         context.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - context.steadyUs());
     }
 
@@ -163,6 +166,7 @@ public final class HealthBag implements Cells.Listener {
     private void review(DeviceSpec device) {
         Fitness shown = HealthFacts.shown(context.state(), device.getName());
         Fitness fitness = diagnose(device, shown);
+        silentDevices.diagnosed(device, fitness == Fitness.SILENT);
         if (fitness != null && fitness != shown && context.plan().devices().containsKey(device.getName())) {
 
             wiredContacts.losing(device);

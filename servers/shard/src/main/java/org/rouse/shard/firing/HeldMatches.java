@@ -177,11 +177,23 @@ final class HeldMatches {
     void awaitsACommit(Match match, long sinceUs) {
         if (wait == null || !wait.events.equals(match.events())) {
             // A safety commit may itself take the foremost event. Those behind it are older than that commit.
-            long latestUs = wait != null && isOvertaken ? wait.sinceUs : context.steadyUs();
+            long latestUs = wait != null && isOvertaken ? wait.sinceUs : nowUs(match);
             wait = new Wait(Math.min(Math.min(sinceUs, lateEventUs), latestUs), match.events());
             // The news of the match may have come late.
             commanded.forEach(this::isOvertakenAt);
         }
+    }
+
+    /**
+     * The clock stands still through a leader's turn. A match must count as older than a safety command that follows it in that turn, and so
+     * must an event that has only waited for the firing before it.
+     */
+    private long nowUs(Match match) {
+        long justBeforeUs = context.steadyUs() - 1;
+        boolean wasQueued = servedUs > justBeforeUs && !match.events().isEmpty();
+        return wasQueued || !Lists.any(commanded, bag -> hasSafetyCommandAfter(bag, justBeforeUs))
+                ? justBeforeUs
+                : context.steadyUs();
     }
 
     /**

@@ -2,6 +2,9 @@ package org.rouse.shard.home;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Limits;
+import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Progress;
 
 /**
@@ -9,6 +12,8 @@ import org.rouse.shard.proto.Progress;
  * counter that is bound early is held while the radio works.
  */
 final class RetryPolicy {
+    private static final long LEAST_TIME_FOR_A_ROUND_US = 1_000_000;
+
     private static final long SLOW_SEARCH_US = 1_000_000;
 
     private final LateFailures lateFailures;
@@ -22,6 +27,8 @@ final class RetryPolicy {
     private boolean bindsAllEarly;
 
     private boolean probes;
+    private @Nullable Progress lastStop;
+    private @Nullable Progress waitedFor;
     private boolean batchesChoices;
 
     /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
@@ -65,6 +72,20 @@ final class RetryPolicy {
         batchesChoices |= deadlineUs - leftUs >= Math.min(SLOW_SEARCH_US, deadlineUs / 4);
     }
 
+    /**
+     * What it has waited for, if it has met an open breaker and a dear round would now be spent on missing its deadline. Otherwise null. A wide round may
+     * need all of the usual deadline, so its rule leaves it to the next attempt.
+     */
+    @Nullable
+    Progress waitedTooLongFor(Script script, long leftUs) {
+        boolean wide = script.width() >= WideRounds.FEWEST_DEVICES && work.isRule();
+        return probes
+                        && script.width() > 0
+                        && leftUs < (wide ? Limits.DEADLINE.toNanos() / 1000 : LEAST_TIME_FOR_A_ROUND_US)
+                ? waitedFor
+                : null;
+    }
+
     /** Beginning again at once would then only spin. */
     boolean keepsFindingDifferences() {
         return differences > 1;
@@ -100,6 +121,7 @@ final class RetryPolicy {
 
     /** Stops keeping bags still while the transaction waits, since it may be waiting for one of their writers. */
     void waits() {
+        waitedFor = lastStop;
         searchLocks = SearchLockRequests.NONE;
     }
 
@@ -122,6 +144,7 @@ final class RetryPolicy {
     }
 
     void stopped(Script script, Progress why, int step, boolean hadAskedForVotes) {
+        lastStop = why;
         boolean rehearsedInVain = rehearsesAll && step >= script.early() && hadAskedForVotes;
         bindsAllEarly |=
                 why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());

@@ -167,8 +167,11 @@ final class Round {
     }
 
     private void scout() {
+        Progress waitedFor = transaction.retryPolicy.waitedTooLongFor(script, transaction.leftUs());
         if (nextScouted < scoutedEnd) {
             requests.scout(shares.open(buildingOf(nextScouted)), nextScouted++);
+        } else if (waitedFor != null) {
+            stop(RoundStops.tooLateAfter(waitedFor), -1);
         } else {
             enter(afterScouting);
         }

@@ -24,6 +24,13 @@ final class RoundStops {
         return stop(Progress.Status.UNREADY, Reason.UNREACHABLE, "", "earlier puts have yet to arrive in " + building);
     }
 
+    /** The blame stays with what has kept the transaction waiting. */
+    static Progress tooLateAfter(Progress obstacle) {
+        return stop(Progress.Status.UNREADY, obstacle.getReason(), obstacle.getBag(), obstacle.getDetail()).toBuilder()
+                .setStaysOpen(true)
+                .build();
+    }
+
     static Progress earlierRoundLetGo() {
         return stop(Progress.Status.LOST, Reason.DEADLINE, "", "a transaction before it let go");
     }

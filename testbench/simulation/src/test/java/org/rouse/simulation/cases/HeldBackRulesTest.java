@@ -12,8 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
+import org.rouse.rules.Priority;
 
 /** A rule waits to spare its sensor's battery. */
 class HeldBackRulesTest {
@@ -111,6 +113,50 @@ class HeldBackRulesTest {
         assertThat(played.commits("loop"))
                 .filteredOn(commit -> commit.decidedUs() > 240_000_000 && commit.decidedUs() < 300_000_000)
                 .hasSizeBetween(throttled ? 1 : 10, throttled ? 4 : 15);
+    }
+
+    /** Brief matches open both breakers. That of the fan, which is bound first, would let a round through. */
+    @Test
+    void aRuleThatIsHeldBackNamesTheDeviceThatHoldsItBack(@TempDir Path folder) {
+        Stage stage = new Stage(folder)
+                .allowanceUa(0.5)
+                .actuators("a/fan")
+                .allowanceUa(0.1)
+                .actuators("b/valve")
+                .allowanceUa(60)
+                .path(6, 0)
+                .actuators("a/damper")
+                .rules("bag a/go")
+                .rules("rule vent; when; rd a/go (1); do; put a/fan (\"v\", 1); put b/valve (\"v\", 1); "
+                        + "put a/damper (\"v\", 1); end");
+        for (int atMs = 1_000; atMs < 8_000; atMs += 2_000) {
+            stage.request(atMs, "go" + atMs, 5_000, "put a/go (1)")
+                    .request(atMs + 40, "stop" + atMs, Priority.SAFETY, "get a/go (1)");
+        }
+        Played played = stage.request(10_000, "go", 5_000, "put a/go (1)").playUnjudged(40);
+
+        assertThat(played.attempts("vent"))
+                .filteredOn(attempt -> attempt.decidedUs() > 12_000_000)
+                .map(attempt -> attempt.reason() + " " + attempt.bag())
+                .containsOnly("budget b/valve");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"leader a", "coordinators", "gateway a/gw"})
+    void aLoopGoesOnOnceItsSilentDeviceIsBackWhoeverHasRestartedMeanwhile(String victim, @TempDir Path folder) {
+        Played played = new Stage(folder)
+                .actuators("a/fan")
+                .device("a/x", "sensor", "5")
+                .rules("rule follow; every 1s; do; rd a/x (\"v\", ?x); rd a/fan (\"v\", ?now); if ?now != ?x; "
+                        + "put a/fan (\"v\", ?x); end")
+                .sample(15_000, "a/x", 7, "")
+                .fault("at: 14s, do: jam, target: device a/fan, for: 26s")
+                .fault("at: 24s, do: kill, target: " + victim + ", for: 2s")
+                .play(50);
+
+        assertThat(played.lines("a/fan", DeviceLine.Event.ACT))
+                .map(DeviceLine::atUs)
+                .anyMatch(atUs -> atUs > 40_000_000 && atUs < 50_000_000);
     }
 
     @Test

@@ -145,6 +145,11 @@ class PacingLimitsTest {
         followARestlessSensor(470, 3_600);
     }
 
+    @Test
+    void aRestlessSensorKeepsToTheBatteryTableForAWholeHourInWhichItsRuleCommitsNowAndThen() {
+        followARestlessSensor(265, 3_600);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {250, 300, 330, 340, 400})
     void aRestlessSensorsVotesAreFreshAtTheCommitWhateverTheRoundTrip(int wireDelayMs) {
