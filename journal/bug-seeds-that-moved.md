@@ -4,7 +4,7 @@ They were played again on the commits of their sweeps, where they still fail, an
 
 | Seed | Commit | Check | What the record shows |
 |---|---|---|---|
-| 10407169 | `f2c0483b` | `no-match-forgotten` | The rule takes a tuple beside a reading, and its last attempts are `superseded`. The check still wanted a firing. It has learnt about [superseded tuples](bug-superseded-tuples-seem-forgotten.md) since. |
+| 10407169 | `f2c0483b` | `no-match-forgotten` | The rule takes a tuple beside a reading, and its last attempts are `superseded`. The check still wanted a firing. That looks like [superseded tuples that seem forgotten](bug-superseded-tuples-seem-forgotten.md), and was not traced further. |
 | 10400377 | `f2c0483b` | `no-progress` | A device of 0.3 µA with no receiver had spent 2.2 days' allowance. After two failed probes, the rest ended with `budget`. |
 | 10104984 | `cc4abc46` | `no-progress`, `battery-bound` | Another such device had spent 1.19 days' allowance, which is 260 µC more than the check allowed. Every probe ended with `budget`. The overrun is not traced. |
 

@@ -17,7 +17,7 @@ final class SilentDevices {
     private final LeaderContext context;
     private final Cells cells;
     private final Set<String> silent = new LinkedHashSet<>();
-    private long nextUs = Long.MIN_VALUE / 2;
+    private long nextUs;
 
     SilentDevices(LeaderContext context, Cells cells) {
         this.context = context;
@@ -27,6 +27,8 @@ final class SilentDevices {
     /** {@link LivenessProbes} seeks a device that has a heartbeat. */
     void diagnosed(DeviceSpec device, boolean isSilent) {
         if (isSilent && device.getHeartbeatMs() == 0 && !WiredSpecs.isWired(device)) {
+            // Whoever has just found it silent is still seeking it.
+            nextUs = silent.isEmpty() ? context.steadyUs() + LivenessProbes.ASK_AGAIN_US : nextUs;
             silent.add(device.getName());
         } else {
             silent.remove(device.getName());
