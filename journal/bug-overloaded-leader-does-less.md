@@ -25,3 +25,14 @@ Those are single runs on a busy machine, each calibrated for itself, so they sho
 **Credits** have since replaced the gap between reports. By themselves they held [only in simulation](credits.md). [With the congestion mended](congestion.md), a real leader keeps 74% of its best at five times that load, and 41% at ten times.
 
 **The waits of `safety`** behind other work have [an entry of their own](bug-safety-waits-behind-a-flood.md). The expected failure is about throughput alone.
+
+**Starved coordinators still keep `safety` waiting,** mainly in the first six to eight seconds, while they work off what they took on before the limit. These are all the runs of `benchmarks/overload`
+on four cores of a busy machine, some beside builds. None failed a check, and the longest lock was 21 s. "Never" means that some matches ended unserved, with a record.
+
+| `safety` p99, in s | before those fixes | after | and unread batches for only 10 ms a turn (not kept) |
+|---|---|---|---|
+| `leader --cells 30 --cores 0.25 --carries 80 --times 8` | 4.5 | never, 4.9 | 1.8, never |
+| the same with `--times 2` | | 1.7 | |
+| `coordinators`, 30 or 40 cells, on 0.27, 0.32 and 0.46 cores | 3.1 | 2.1 | 1.0 |
+| `gateways --cells 40 --share 0.3` | | 5.0 | |
+| `radio --cells 2 --carries 165` | 0.6 | 0.7 | |
