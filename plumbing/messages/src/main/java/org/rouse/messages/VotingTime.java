@@ -72,6 +72,19 @@ public final class VotingTime {
         return (long) (all.likelyUs + slowestUs);
     }
 
+    public String cell() {
+        return cell;
+    }
+
+    public int sensors() {
+        return sensors.devices;
+    }
+
+    /** What to say once the sensors' votes have all come, but never close enough together. */
+    public String whyStale() {
+        return whyStale("too long");
+    }
+
     /** Why no protocol could gather these votes in that time, and what to do; or null. */
     public @Nullable String whyImpossible(long withinUs) {
         return why("at least", all.leastUs, sensors.leastUs, withinUs);
@@ -82,11 +95,14 @@ public final class VotingTime {
         return why("about", all.likelyUs + slowestUs, sensors.likelyUs + SLOWEST_OF_MANY * slowestUs, withinUs);
     }
 
+    /** Whether the channel has the time for these votes, so that they fit it if no device is unlucky. */
+    public boolean nearlyFits(long withinUs) {
+        return all.likelyUs <= withinUs && sensors.likelyUs <= OLDEST_VOTE_US;
+    }
+
     private @Nullable String why(String surety, double allUs, double sensorsUs, long withinUs) {
         if (sensors.devices > 1 && sensorsUs > OLDEST_VOTE_US) {
-            return "the votes of " + sensors.devices + " sensors in the cell " + cell + " take " + surety + " "
-                    + seconds(sensorsUs) + ", and none may be over " + seconds(OLDEST_VOTE_US)
-                    + " old at the commit; read fewer in one transaction, or give some of them another gateway";
+            return whyStale(surety + " " + seconds(sensorsUs));
         }
         if (allUs > withinUs) {
             return "the votes of " + all.devices + (all.devices == 1 ? " device" : " devices") + " in the cell " + cell
@@ -95,6 +111,12 @@ public final class VotingTime {
                     + "; lengthen the deadline, split the transaction, or add a gateway nearer to them";
         }
         return null;
+    }
+
+    private String whyStale(String time) {
+        return "the votes of " + sensors.devices + " sensors in the cell " + cell + " take " + time
+                + ", and none may be over " + seconds(OLDEST_VOTE_US)
+                + " old at the commit; read fewer in one transaction, or give some of them another gateway";
     }
 
     private static int hops(RadioPath path) {

@@ -24,6 +24,25 @@ class AcknowledgementTest {
                 500);
     }
 
+    /** Calls for outcomes and for older votes would fill the wake channel until the five seconds are nearly over. */
+    @Test
+    void anOverduePollPassesABurstOfOtherWork() {
+        Conditions late = new Conditions(true, new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2));
+        for (long seed = 1; seed <= 10; seed++) {
+            assertShownInTime(
+                    late.imposeOn(new RoughRecipe(RoughWorkload.ALL_AT_ONCE, 1, 26, 100, 0, seed).generate()), 75);
+        }
+    }
+
+    @Test
+    void aPollForASafetyCommandPassesOlderSafetyVotes() {
+        Conditions late = new Conditions(true, new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2));
+        for (long seed : new long[] {71_500_069, 1, 2, 3}) {
+            assertShownInTime(
+                    late.imposeOn(new RoughRecipe(RoughWorkload.FIRE_MODE, 1, 94, 90, 0, seed).generate()), 90);
+        }
+    }
+
     @Test
     void partsWhoseAcknowledgementsAPowerCutTookShowAppliedSoonAfterItsEnd() {
         Scenario scenario = new RoughRecipe(RoughWorkload.POWER_BACK, 1, 100, 120, 0, 2).generate();

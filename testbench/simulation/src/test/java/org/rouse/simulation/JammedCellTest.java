@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Conditions;
@@ -35,7 +34,6 @@ class JammedCellTest {
     }
 
     @Test
-    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "the firings that were not served")
     void theRoomsOfAFullerCellWhereAFifthOfTheFramesComeLateAreAllServed() {
         Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2).contended(0.3);
         for (long seed = 7_000_086; seed <= 7_000_095; seed++) {

@@ -134,6 +134,18 @@ class RadioFiguresTest {
         assertAtMost(report, "/wait_ms_by_rule/smoke/max", 11_000);
     }
 
+    @Test
+    void withNoWakeUpReceiversAnAlarmThatLastsTenWakePeriodsOfASecondIsMostlyServed() {
+        long served = IntStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed -> USUAL.imposeOn(Generator.generate(Recipe.of(Workload.CAMPUS_PEAK, 3, 1, 40, seed))))
+                .map(campus -> play(withAlarmOf(Duration.ofSeconds(10), withoutReceivers(campus, "1"))))
+                .filter(report -> report.at("/wait_ms_by_rule/smoke/max").isNumber())
+                .count();
+
+        assertThat(served).isGreaterThanOrEqualTo(4);
+    }
+
     private static void assertAtMost(JsonNode report, String figure, double most) {
         assertThat(report.at(figure).asDouble(Double.POSITIVE_INFINITY))
                 .as(figure)

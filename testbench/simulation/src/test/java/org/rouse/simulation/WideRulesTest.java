@@ -29,8 +29,17 @@ class WideRulesTest {
     }
 
     @Test
-    void aRuleThatNeverGathersItsVotesWastesLessThanAQuarterOfADay() {
+    void aRuleOnNinetySixDampersSpendsLessThanAQuarterOfADay() {
         RunRecord record = play(COLLIDING, new RoughRecipe(RoughWorkload.CROWDED_ALARM, 1, 96, 100, 0, 1));
+
+        assertThat(record.transactions()).anyMatch(attempt -> "smoke".equals(attempt.rule()) && attempt.committed());
+        assertThat(record.energy())
+                .allMatch(meter -> meter.extraUc() - meter.unavoidableUc() < meter.allowanceUcADay() / 4);
+    }
+
+    @Test
+    void aRuleThatNeverGathersItsVotesWastesLessThanAQuarterOfADay() {
+        RunRecord record = play(COLLIDING, new RoughRecipe(RoughWorkload.CROWDED_ALARM, 1, 180, 100, 0, 1));
 
         assertThat(record.transactions()).anyMatch(attempt -> "smoke".equals(attempt.rule()) && !attempt.committed());
         assertThat(record.energy())
@@ -59,9 +68,9 @@ class WideRulesTest {
                 .anyMatch(attempt -> "all".equals(attempt.rule()) && attempt.committed());
     }
 
-    /** A cell of these has 48 sensors that cannot all hear each other, 125 dampers whose frames collide, and 82 sensors with slow calls. */
+    /** A cell of these has 48 sensors that cannot all hear each other, or 82 sensors with slow calls. */
     @ParameterizedTest
-    @ValueSource(longs = {3006, 3017, 9800107})
+    @ValueSource(longs = {3006, 9800107})
     @KnownBug(name = "wide-read-never-commits", failsWith = "the firings that came late or never")
     void aRoughTrialWhoseRuleNeedsManyFarDevicesOfOneCellIsServed(long seed) {
         List<String> failures = Soak.runRough(seed, null).failures();
@@ -74,7 +83,7 @@ class WideRulesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {8820006, 8820008, 8820023})
+    @ValueSource(longs = {3017, 8820006, 8820008, 8820023})
     void aRoughTrialThatOnceWasLateKeepsEveryBound(long seed) {
         assertThat(Soak.runRough(seed, null).failures()).isEmpty();
     }

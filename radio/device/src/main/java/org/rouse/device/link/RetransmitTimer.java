@@ -60,6 +60,7 @@ final class RetransmitTimer {
     /** Its gateway has most likely given up on a lock this old. Past the bound on locks, it is more likely gone. */
     private static final long OLD_LOCK_US = 12 * SECOND;
 
+    private static final int OLD_LOCK_COPIES = 3;
     private static final long LOCK_BOUND_US = 30 * SECOND;
 
     /** The outcome of a lock this old may be with a gateway that is slow to follow its own call, so the device waits longer for it. */
@@ -363,7 +364,7 @@ final class RetransmitTimer {
                         < DEEP_HOPS) { // Only a poor path loses report after report, and the match may not last.
             return Math.min(brief().hops(), Math.min((tries + 1) / 2, Brief.MOST_COPIES - 1));
         }
-        return pressesForOutcome() ? brief().reportCopies() : 1;
+        return pressesForOutcome() ? Math.max(OLD_LOCK_COPIES, brief().reportCopies()) : 1;
     }
 
     /** Few locks grow old, so these add little to a channel on which everybody else backs off. */

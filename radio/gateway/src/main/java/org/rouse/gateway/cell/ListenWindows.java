@@ -57,6 +57,11 @@ public final class ListenWindows {
         this.periodUs = Math.max(US_A_MS, periodUs);
     }
 
+    /** Whether a scheduled window holds only a few full frames, or none. */
+    public boolean areShort() {
+        return periodUs < LONG_PERIOD_US;
+    }
+
     public boolean isPhaseKnown() {
         return known;
     }

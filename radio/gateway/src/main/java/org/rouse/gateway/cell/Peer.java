@@ -74,6 +74,9 @@ public final class Peer {
 
     long urgentUntilUs = Long.MIN_VALUE;
 
+    /** When it was first sought for safety after it had last been heard. */
+    long urgentSinceUs = Long.MIN_VALUE;
+
     /** Until then it is pinged for the time of its windows, whatever else it says. */
     long phaseWantedUntilUs = Long.MIN_VALUE;
 
@@ -265,6 +268,11 @@ public final class Peer {
     /** Whether any frame from it would end its errands. */
     public boolean isOnlyProbed(long nowUs) {
         return !owesGroups && nowUs >= phaseWantedUntilUs;
+    }
+
+    /** Whether {@code safety} work seeks it, and began to less than so long ago. Only hearing it starts that time afresh. */
+    public boolean isSoughtForSafety(long withinUs, long nowUs) {
+        return isProbed(nowUs) && nowUs < urgentUntilUs && nowUs < urgentSinceUs + withinUs;
     }
 
     /** Whether nobody waits for its errands. */

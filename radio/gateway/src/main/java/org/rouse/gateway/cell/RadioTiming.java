@@ -9,6 +9,9 @@ public final class RadioTiming {
 
     public static final long WRITING_US = 1_000;
 
+    /** What each further address adds to a wake call. */
+    public static final long ADDRESS_US = 2_000;
+
     /** At IEEE 802.15.4's 250 kbit/s. */
     private static final long BYTE_US = 32;
 

@@ -250,6 +250,9 @@ final class ShardItems {
         }
         if (effort.getUrgency() == Effort.Lane.SAFETY) {
             peer.urgentUntilUs = peer.probedUntilUs;
+            if (peer.urgentSinceUs <= peer.heardUs) {
+                peer.urgentSinceUs = nowUs;
+            }
             if (peer.hearsCalls()) {
                 peer.retryBackoff().hurry();
             }

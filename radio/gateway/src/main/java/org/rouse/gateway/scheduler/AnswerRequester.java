@@ -34,8 +34,18 @@ final class AnswerRequester {
 
     private static final long EXPECT_LASTS_US = 50_000;
     private static final int QUICK_TRIES = 3;
+    private static final int FEW_DEVICES = 8;
     /** Calls that should have drawn this many answers, and drew none, are not lost but ignored. */
     private static final double LIKELY_ANSWERS = 3.5;
+
+    /** The same where each takes up a slot. */
+    private static final double LIKELY_RESERVED_ANSWERS = 2.4;
+
+    /** A locked device that is called is taken to listen for no longer than this. */
+    private static final int LOCKED_LISTENS_MS = 500;
+
+    /** A device whose vote is still wanted after so many unasked ones has guessed its part wrong. */
+    private static final int MOST_READIES = 2;
 
     private static final int CROWD_TRIES = 12;
     private static final long CROWD_MARGIN_US_A_HOP = 20_000;
@@ -95,6 +105,9 @@ final class AnswerRequester {
     private long windowTryUs;
     private Hints hints = Hints.PLAIN;
     private boolean toldToRest;
+
+    /** Unasked votes that have come since a vote was first wanted. */
+    private int readiesHeard;
 
     AnswerRequester(Contact contact) {
         this.contact = contact;
@@ -182,7 +195,10 @@ final class AnswerRequester {
         // Time alone ends errands and expectations, and begins nothing but a poll.
         if (booksChanged || rank != Rank.NONE || contact.outcomeSender.pollsUs() <= nowUs) {
             booksChanged = false;
+            boolean callServed = callServes;
             survey(nowUs);
+            // What it was believed to do after those calls rested on a brief that it may lack.
+            begun &= callServes || !callServed || !contact.channel.isReserved();
         }
         if (rank == Rank.NONE) {
             begun = false;
@@ -225,6 +241,9 @@ final class AnswerRequester {
         if (rank == Rank.NONE || notBeforeUs > nowUs || isMetInWindows(nowUs)) {
             return false;
         }
+        if (isAskedByCalls(nowUs)) {
+            return true;
+        }
         double useful = missingAnswer.asleep() + (repeats(nowUs) ? missingAnswer.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
         boolean thrifty = rank == Rank.SPARE || isOneOfMany() || usageRate.isHot(nowUs) || onlyConfirmsReleases();
@@ -237,13 +256,23 @@ final class AnswerRequester {
         return callServes && contact.brief().answersCalls();
     }
 
+    /** Whether calls alone are to draw its answer, and draw it again, since a frame would take the slots of others. */
+    boolean isAskedByCalls(long nowUs) {
+        return contact.channel.isReserved()
+                && contact.channel.devicesAsked() > FEW_DEVICES
+                && answersAtCall()
+                && contact.brief().repeatsAtCalls()
+                && !toldToRest
+                && !isMetInWindows(nowUs);
+    }
+
     /** The airtime that a call now would lead to. */
     double airtimeOfCallUs() {
         return missingAnswer.asleep() * contact.delivery() * contact.answerUs();
     }
 
     boolean wantsFrame(long nowUs, boolean rides) {
-        if (!hasItems || notBeforeUs > nowUs) {
+        if (!hasItems || notBeforeUs > nowUs || isAskedByCalls(nowUs)) {
             return false;
         }
         double limit = contact.knobs().of(rides ? TuningParameter.ASK_RIDE_IF : TuningParameter.ASK_IF)
@@ -296,7 +325,10 @@ final class AnswerRequester {
             long spokeUs = awakeUs + contact.brief().turnMs() * 1_000L;
             prompted(woken + again, contact.brief().voteCopies(), spokeUs, contact.afterVoteUs(), true);
         } else {
-            missingAnswer.listens(woken, awakeUs, awakeUs + Brief.AFTER_CALL_MS * 1_000L - MARGIN_US);
+            double locked = woken * chanceOfLock();
+            long lockedUs = Math.min(LOCKED_LISTENS_MS, contact.brief().calledMs()) * 1_000L;
+            missingAnswer.listens(woken - locked, awakeUs, awakeUs + Brief.AFTER_CALL_MS * 1_000L - MARGIN_US);
+            missingAnswer.listens(locked, awakeUs, awakeUs + lockedUs - MARGIN_US);
             wokenUnasked += woken;
         }
         if (contact.brief().answersCalls()) {
@@ -358,6 +390,7 @@ final class AnswerRequester {
         begun = false;
         retryUs = 0;
         for (Uplink item : items) {
+            readiesHeard += item instanceof Uplink.Vote vote && vote.answer().isUnasked() ? 1 : 0;
             Part part = item instanceof Uplink.Vote vote ? peer.part(vote.number()) : null;
             if (item instanceof Uplink.Vote vote && part != null && part.stage() == Part.Stage.ASKING) {
                 usageRate.voted(nowUs);
@@ -367,6 +400,14 @@ final class AnswerRequester {
                 retryUs = vote.answer() == Uplink.Answer.RETRY ? peer.retryUs(part, nowUs) : retryUs;
             }
         }
+    }
+
+    /** A locked device listens for longer after a call. One of a crowd that has been called in vain may have lost only its votes. */
+    private double chanceOfLock() {
+        if (contact.channel.timing().contention() == 0) {
+            return 0;
+        }
+        return refreshes ? 1 : ofCrowd && wantsVote() && contact.brief().answersCalls() ? 0.5 : 0;
     }
 
     private double haste(long nowUs) {
@@ -390,7 +431,7 @@ final class AnswerRequester {
 
     /** A crowd's answers queue for longer than can be foreseen, and a needless try keeps a device awake. */
     private long marginUs() {
-        return isOneOfMany() && contact.briefer.isInCrowd()
+        return isOneOfMany() && contact.briefer.isInCrowd() && !contact.channel.isReserved()
                 ? CROWD_MARGIN_US_A_HOP * contact.hops()
                 : contact.knobs().us(TuningParameter.MARGIN_MS);
     }
@@ -447,9 +488,11 @@ final class AnswerRequester {
         hasItems = false;
         // A device that cannot guess its part says nothing at a call, whatever its brief.
         int tries = peer.retryBackoff().tries();
-        callServes = tries < 2 * QUICK_TRIES
-                || (tries * Math.max(0.25, contact.delivery() * contact.delivery()) < LIKELY_ANSWERS
-                        && contact.channel.timing().contention() == 0);
+        callServes = contact.channel.isReserved()
+                ? reservedCallServes(tries)
+                : tries < 2 * QUICK_TRIES
+                        || (tries * Math.max(0.25, contact.delivery() * contact.delivery()) < LIKELY_ANSWERS
+                                && contact.channel.timing().contention() == 0);
         ofWide = false;
         ofCrowd = false;
         refreshes = false;
@@ -474,19 +517,24 @@ final class AnswerRequester {
         if (partsAsked == 0) {
             setOffUs = NEVER;
             toldToRest = false;
+            readiesHeard = 0;
         }
         boolean polls = partsAsked == 0 && contact.outcomeSender.pollsUs() <= nowUs;
         if (polls) {
             ofCrowd = peer.hasPart(Part::isOfCrowd);
             boolean awaited = contact.outcomeSender.isAckAwaited();
-            overdue = !awaited
-                    && !contact.channel.losesToCollisions()
-                    && nowUs - contact.outcomeSender.pollsUs() >= (ofCrowd ? LONGEST_YIELD_US : POLL_YIELDS_US);
-            rank = lacksSafetyAck() ? Rank.SAFETY : overdue || awaited ? Rank.NORMAL : Rank.SPARE;
+            long dueUs = contact.outcomeSender.pollsUs();
+            boolean passes = nowUs - dueUs
+                    >= (ofCrowd || awaited || contact.channel.losesToCollisions() ? LONGEST_YIELD_US : POLL_YIELDS_US);
+            // Where frames collide it is not pressed, but neither does it wait for the end of new work.
+            overdue = passes && !contact.channel.losesToCollisions();
+            rank = lacksSafetyAck() ? Rank.SAFETY : passes || awaited ? Rank.NORMAL : Rank.SPARE;
             // It is as old as its outcome, and so passes the firings that have begun since.
-            orderUs =
-                    contact.outcomeSender.pollsUs() - (overdue ? contact.brief().ackMs() * 1_000L : 0);
+            orderUs = dueUs - (passes ? contact.brief().ackMs() * 1_000L : 0);
             callServes &= contact.outcomeSender.hasLikelyHeardAll() && !peer.has(PointSpec.Role.EVENT);
+        } else if (partsAsked > 0) {
+            // Its vote will bring the acknowledgement.
+            overdue = contact.outcomeSender.pollsUs() <= nowUs - POLL_YIELDS_US && !contact.channel.losesToCollisions();
         }
         if (peer.hasErrand(nowUs)) {
             // A search for a window is always due, so at any higher rank it would shut comfort out.
@@ -500,6 +548,12 @@ final class AnswerRequester {
         } else if (rank != Rank.NONE && yieldsAsDoubtful(nowUs)) {
             rank = Rank.SPARE;
         }
+    }
+
+    private boolean reservedCallServes(int tries) {
+        double share = Channel.slotShare(peer.path());
+        return readiesHeard < MOST_READIES
+                && (tries < 2 * QUICK_TRIES || tries * Math.max(0.25, share * share) < LIKELY_RESERVED_ANSWERS);
     }
 
     /** On a quiet channel a silent device's tries follow one another anyway. */

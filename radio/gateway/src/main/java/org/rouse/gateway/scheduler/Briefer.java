@@ -8,6 +8,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.OfferClock;
+import org.rouse.wire.WakeAddress;
 
 /**
  * Works out one device's {@link Brief}, and tells it. A brief rides on frames that go anyway and is never acknowledged, so
@@ -29,10 +30,15 @@ final class Briefer {
     private static final double LAZY_ABOVE_LOAD = 0.15;
 
     private static final int LAZY_ACK_MS = 3_600;
+
+    /** Sooner, a crowd's acknowledgements would hold up the copies of its commit. Later, its polls would have no time. */
+    private static final int CROWD_ACK_MS = 2_400;
+
     private static final int QUIET_ACK_MS = 1_400;
     private static final int EARLIEST_ACK_MS = 700;
     private static final int SHOWN_WITHIN_MS = 5_000;
     private static final int A_POLL_MS = 50;
+    private static final int POLLS_QUEUE_MS = 500;
     private static final double LOG_OF_ALL_POLLS_LOST = StrictMath.log(1e-5);
 
     /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
@@ -43,9 +49,7 @@ final class Briefer {
     /** A crowd's calls go on for about this long after the first of them has its commit. */
     private static final int CROWD_CALLS_MS = 250;
 
-    /** A call names only a few of a crowd, so most of its turns stay empty, and they are kept short. */
-    private static final double CROWD_TURNS = 0.4;
-
+    private static final int TURNS_IN_A_ROOM = 6;
     private static final int SPACING_MS = 10;
     private static final double CHATTY_SAMPLES = 9;
 
@@ -193,13 +197,7 @@ final class Briefer {
                 + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
                 + timing.slowerCallUs();
         double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
-        double spread = inCrowd ? CROWD_TURNS * timing.contention() : timing.answerSpread();
-        boolean reserved = timing.isFragile() && !inCrowd;
-        double turnUs = reserved
-                ? (double) channel.slotUs(hops, 0)
-                : knobs.of(TuningParameter.TURN_PATHS) * spread * hops * timing.hopUs(0);
-        // With reservations, a call needs only as many turns as fill the time until the next.
-        int turn = reserved ? groups.turn() % (int) Math.ceil((double) timing.callUs() / turnUs) : groups.turn();
+        boolean reserved = timing.isFragile() || ((inCrowd || wide) && timing.contention() > 0);
         double listenMs =
                 knobs.of(TuningParameter.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.answerSpread())) * hops
                         + timing.slowerCallUs() * (2.0 + hops) / 1_000;
@@ -208,15 +206,13 @@ final class Briefer {
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !peer.has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard() && slowLogUs == 0,
-                (inCrowd || wide)
-                        ? peer.hasCurrentFirmware() && timing.contention() == 0
-                        : knobs.of(TuningParameter.REPEATS_AT_CALLS) > 0.5,
+                (inCrowd || wide) ? peer.hasCurrentFirmware() : knobs.of(TuningParameter.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
                         ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, TuningParameter.REPORT_MISS))
                         : 1,
                 inCrowd || reserved ? 1 : copies(knobs, TuningParameter.VOTE_MISS),
                 wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(TuningParameter.ASKS))),
-                ms(turnUs * turn),
+                ms(reserved ? reservedTurnUs() : turnInRoomUs(knobs)),
                 ms((knobs.us(TuningParameter.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
                 ms((double) (roundTripUs + slowLogUs)),
                 ms(chatty ? 3 * framesUs : offers && !wastes && called && !inCrowd ? callsUs : framesUs + slowLogUs),
@@ -227,9 +223,27 @@ final class Briefer {
                 inCrowd ? CROWD_CALLED_MS : listensMs,
                 chatty ? (int) (UsageRate.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
                 inCrowd
-                        ? LAZY_ACK_MS
+                        ? CROWD_ACK_MS
                         : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS),
                 peer.isUrgent() && (peer.has(PointSpec.Role.SENSOR) || peer.has(PointSpec.Role.EVENT)));
+    }
+
+    /** With reservations, a call needs only as many turns as fill the time until the next. */
+    private double reservedTurnUs() {
+        double turnUs = (double) channel.turnUs(peer.path());
+        double turns = (double) (channel.timing().callUs() - RadioTiming.ADDRESS_US)
+                / Math.max(1, turnUs - RadioTiming.ADDRESS_US);
+        int spare = peer.spec().getWidestRule() >= Contact.WIDE ? 1 : 0;
+        int place = groups.all().isEmpty() ? peer.address() : groups.place();
+        return turnUs * (place % Math.max(1, Math.min(WakeAddress.MAX_IN_A_CALL, (int) Math.ceil(turns) + spare)));
+    }
+
+    /** A brief outlasts the jam in which it was made, so its turns are never further apart than a crossing. */
+    private double turnInRoomUs(Tuning.Values knobs) {
+        return knobs.of(TuningParameter.TURN_PATHS)
+                * Math.min(1, channel.timing().answerSpread())
+                * (double) peer.path().crossingUs()
+                * (groups.place() % TURNS_IN_A_ROOM);
     }
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
@@ -244,7 +258,11 @@ final class Briefer {
         }
         double answered = peer.path().delivery() * peer.path().delivery();
         double polls = LOG_OF_ALL_POLLS_LOST / StrictMath.log1p(-Math.min(answered, 0.99));
-        return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
+        return (int) Math.max(
+                EARLIEST_ACK_MS,
+                SHOWN_WITHIN_MS
+                        - POLLS_QUEUE_MS
+                        - (1 + polls) * (A_POLL_MS + channel.timing().slowerCallUs() / 1_000.0));
     }
 
     /** If it hears and is not heard, each call would leave it locked under a number that nobody knows to release. */

@@ -2,6 +2,7 @@ package org.rouse.gateway.scheduler;
 
 import java.util.List;
 import org.rouse.gateway.cell.Air;
+import org.rouse.gateway.cell.PathEstimate;
 import org.rouse.gateway.cell.RadioTiming;
 
 /**
@@ -34,6 +35,12 @@ final class Channel {
     /** Paths longer than this lose so much that they need their copies. */
     private static final double DEEP_HOPS = 3.5;
 
+    /** So many answers are gathered sooner in turns. The last half of them are gathered sooner by pressing each. */
+    private static final int RUSH_ANSWERS = 18;
+
+    /** An answer's turn is this much longer than the airtime that it is expected to take. */
+    private static final double TURN_MARGIN = 1.25;
+
     final BurstDetector burstDetector = new BurstDetector();
     final Reservations reservations = new Reservations();
     private final Air air;
@@ -44,7 +51,7 @@ final class Channel {
     private double pressure;
     private boolean inBursts;
     private boolean backlogged;
-    private boolean crowdIsAsked;
+    private boolean inRush;
     private int devicesAsked;
     private double votesAwaitedUs;
     private boolean farVotesAwaited;
@@ -71,7 +78,8 @@ final class Channel {
                 : Math.max(0, Math.min(1, timing().meanHops() - 2));
 
         pressure = load * (1 + FAR_PRESSURE * farness);
-        inBursts = burstDetector.areLikely();
+        // Collisions come in runs too, and the copies that help against bursts make them worse.
+        inBursts = burstDetector.areLikely() && timing().contention() == 0;
         step = Tuning.step(load * (1 + FAR_LOAD * farness), inBursts);
         usualStep = Tuning.step(pressure, inBursts);
     }
@@ -80,14 +88,24 @@ final class Channel {
         return isSwamped() ? tuning.swamped() : tuning.at(step, hops);
     }
 
-    /** Whether it goes by its {@link Reservations}. A crowd's votes would take too long that way. */
+    /** Whether it goes by its {@link Reservations}. */
     boolean isReserved() {
-        return timing().isFragile() && !crowdIsAsked;
+        return timing().isFragile() || (inRush && timing().contention() > 0);
     }
 
     /** How long to reserve for a frame over such a path. */
     long slotUs(int hops, int payloadBytes) {
         return (long) (SLOW_PATHS * hops * timing().hopUs(payloadBytes));
+    }
+
+    /** The share of an answer's slot that counts as taken. Frames on deep paths are too long to risk an overlap. */
+    static double slotShare(PathEstimate path) {
+        return path.hops() > DEEP_HOPS ? 1 : path.delivery();
+    }
+
+    /** How far apart reserved answers over such a path begin. */
+    long turnUs(PathEstimate path) {
+        return (long) ((double) slotUs(path.hops(), 0) * Math.min(1, TURN_MARGIN * slotShare(path)));
     }
 
     boolean isSwamped() {
@@ -124,7 +142,7 @@ final class Channel {
 
     /** Where frames collide, the next one waits until the relays are done with the last. */
     long nextFrameUs() {
-        return ownClearUs;
+        return isReserved() ? Contact.LONG_AGO : ownClearUs;
     }
 
     /** Whether so many devices wait that none should expect its outcome soon. */
@@ -143,16 +161,17 @@ final class Channel {
 
     void setAsked(List<Contact> asked) {
         devicesAsked = asked.size();
-        crowdIsAsked = false;
+        int answers = 0;
         votesAwaitedUs = 0;
         farVotesAwaited = false;
         for (Contact contact : asked) {
-            crowdIsAsked |= contact.answerRequester.isOfCrowd();
+            answers += contact.answerRequester.wantsVote() || contact.answerRequester.isOfCrowd() ? 1 : 0;
             if (contact.answerRequester.wantsVote()) {
                 votesAwaitedUs += contact.answerUs() / contact.delivery();
                 farVotesAwaited |= contact.hops() > 2;
             }
         }
+        inRush = answers >= (inRush ? RUSH_ANSWERS / 2 : RUSH_ANSWERS);
     }
 
     /** How much further apart the spare copies of an outcome go, so that votes can pass. */

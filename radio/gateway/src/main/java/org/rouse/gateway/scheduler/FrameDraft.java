@@ -23,6 +23,9 @@ final class FrameDraft {
     /** The most that a turn's four bits can say. */
     private static final long LATEST_TURN_US = 15L * Downlink.Turn.STEP_US;
 
+    /** A device that may well be asleep gets a shorter turn, but no shorter than this. */
+    private static final double LEAST_TURN_SHARE = 0.6;
+
     private final OutgoingFrame frame;
     private final Channel channel;
     private final long handedUs;
@@ -34,6 +37,7 @@ final class FrameDraft {
 
     private double answersUs;
     private long answerSlotsUs;
+    private long answersEndUs;
     private int briefs;
     private Downlink.@Nullable Attend sharedAttend;
 
@@ -67,7 +71,7 @@ final class FrameDraft {
 
     /** How long to reserve for it and its answers. */
     long slotUs() {
-        return channel.slotUs(hops(), frame.sizeBytes()) + answerSlotsUs;
+        return channel.slotUs(hops(), frame.sizeBytes()) + answersEndUs;
     }
 
     /** {@code own} says that the frame would have gone for this alone. */
@@ -113,7 +117,9 @@ final class FrameDraft {
         boolean polls = !contact.answerRequester.wantsVote() && contact.outcomeSender.pollsUs() <= handedUs;
         boolean told = contact.outcomeSender.pack(frame, polls, true, handedUs);
         boolean prepares = packPrepares(contact);
-        boolean asks = packErrands(peer) || prepares || (told && polls);
+        // A vote answers a probe too, and the copies of a pong would overrun their turn.
+        boolean voteServes = prepares && channel.isReserved() && peer.hearsCalls() && peer.isOnlyProbed(handedUs);
+        boolean asks = (!voteServes && packErrands(peer)) || prepares || (told && polls);
         double listens = Math.max(contact.answerRequester.missingAnswer().listensAt(handedUs + contact.leadUs()), 0.1);
         if (told) {
             contact.outcomeSender.sent(handedUs, false);
@@ -124,7 +130,10 @@ final class FrameDraft {
                 brief(contact, listens * contact.delivery());
             }
             turnsUs.put(contact, (long) turn.steps() * Downlink.Turn.STEP_US);
-            answerSlotsUs += channel.slotUs(contact.hops(), 0);
+            double expected = Math.max(listens, Math.max(LEAST_TURN_SHARE, Channel.slotShare(peer.path())));
+            long turnUs = (long) (expected * (double) channel.turnUs(peer.path()));
+            answersEndUs = answerSlotsUs + channel.slotUs(contact.hops(), 0);
+            answerSlotsUs += turnUs;
             // Where frames collide, a turn is taken up whether or not the device speaks in it.
             double share = listens * contact.delivery();
             answersUs +=

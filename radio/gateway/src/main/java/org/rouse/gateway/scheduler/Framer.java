@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.scheduler.AnswerRequester.Rank;
 import org.rouse.platform.Loop;
+import org.rouse.wire.Downlink;
 
 /**
  * Runs the data channel, one frame at a time. The queue is kept here, where it can be ordered and merged. What ends a lock
@@ -17,6 +18,7 @@ final class Framer {
     private static final long SAFETY_HORIZON_US = 10_000;
     private static final long RIDE_HORIZON_US = 15_000;
 
+    private static final int MOST_SEEKS_IN_A_ROW = 3;
     private static final long STARVED_GO_EVERY_US = 50_000;
 
     /** Of a frame that tells one room its outcomes. */
@@ -35,6 +37,7 @@ final class Framer {
     private final List<Contact> toTell = new ArrayList<>();
     private final List<Contact> toAsk = new ArrayList<>();
     private long drafts;
+    private int seeksInARow;
     private boolean sending;
     private long sentUs = Contact.LONG_AGO;
     private long starvedWentUs = Contact.LONG_AGO;
@@ -71,6 +74,13 @@ final class Framer {
                 }
             }
         }
+        if (channel.isReserved()
+                && toTell.isEmpty()
+                && !toAsk.isEmpty()
+                && FullFrames.waitForMore(toAsk, asked.size(), sentUs, nowUs)) {
+            toAsk.clear();
+            againUs = nowUs + Downlink.Turn.STEP_US;
+        }
         Contact starved = firstStarved(asked, nowUs);
         if (toTell.isEmpty() && toAsk.isEmpty() && starved == null) {
             channel.reservations.noFrameWaits();
@@ -84,7 +94,7 @@ final class Framer {
             // One that draws no answer may fit between others.
             boolean onlyTells = toAsk.isEmpty() && starved == null;
             long goesUs = channel.reservations.awaitFrame(
-                    nowUs, onlyTells ? channel.slotUs(toTell.get(0).hops(), USUAL_BYTES) : Contact.NEVER);
+                    nowUs, onlyTells ? nowUs + channel.slotUs(toTell.get(0).hops(), USUAL_BYTES) : Contact.NEVER);
             if (goesUs > nowUs) {
                 return goesUs;
             }
@@ -142,7 +152,26 @@ final class Framer {
         return null;
     }
 
+    /** Whether this frame is only to seek, for {@code safety}. Other work gets one frame in every few. */
+    private boolean isSeekersTurn(long nowUs) {
+        boolean seeks = false;
+        boolean othersWait = !toTell.isEmpty();
+        for (Contact contact : toAsk) {
+            seeks |= ShortWindows.isSoughtForSafety(contact, nowUs);
+            othersWait |= !FrameDraft.isSought(contact, nowUs);
+        }
+        seeksInARow = seeks && (!othersWait || seeksInARow < MOST_SEEKS_IN_A_ROW) ? seeksInARow + 1 : 0;
+        return seeksInARow > 0;
+    }
+
     private void fill(FrameDraft draft, List<Contact> asked, List<Contact> told, long nowUs) {
+        if (isSeekersTurn(nowUs) && draft.isEmpty()) {
+            // A phase may be off by more than such a window, and one more addressee costs nothing.
+            asked.stream()
+                    .filter(contact -> ShortWindows.isSoughtForSafety(contact, nowUs))
+                    .forEach(draft::seek);
+            return;
+        }
         for (Contact contact : toAsk) {
             if (contact.answerRequester.isOnlyChance(nowUs)) {
                 draft.ask(contact);
@@ -211,6 +240,7 @@ final class Framer {
     private long horizonUs(Contact contact, long nowUs) {
         Rank rank = contact.answerRequester.rank();
         if (contact.answerRequester.isOnlyChance(nowUs)
+                || ShortWindows.isSoughtForSafety(contact, nowUs)
                 || (rank != Rank.SPARE
                         && contact.answerRequester.isInWindow(nowUs)
                         && contact.peer.listenWindows().attentiveForUs(nowUs) > 0)) {

@@ -11,9 +11,6 @@ import org.rouse.messages.proto.PointSpec;
 
 /** The cell's wake groups. Each is the devices that some rule has in the cell. */
 final class Groups {
-    /** Answers to one call are spread over at most this many turns. */
-    private static final int TURNS = 6;
-
     /** Actuators answer every call of their room. A sensor that is in many of its groups is usually the reporter. */
     private static final Comparator<Peer> BY_TURN = Comparator.<Peer, Boolean>comparing(
                     peer -> !peer.has(PointSpec.Role.ACTUATOR))
@@ -50,7 +47,7 @@ final class Groups {
         private int knownRevision = UNKNOWN;
         private boolean acts;
         private boolean inCrowd;
-        private int turn = UNKNOWN;
+        private int place = UNKNOWN;
 
         private Membership(Contact contact) {
             this.contact = contact;
@@ -96,23 +93,22 @@ final class Groups {
             return inCrowd;
         }
 
-        /** Its turn among those that a call for its room wakes, from 0. */
-        int turn() {
+        /** Its place among those that a call for its room wakes, from 0. */
+        int place() {
             catchUp();
-            if (turn == UNKNOWN) {
-                turn = (int) largest().stream()
-                                .filter(other -> BY_TURN.compare(other.peer, contact.peer) < 0)
-                                .count()
-                        % TURNS;
+            if (place == UNKNOWN) {
+                place = (int) largest().stream()
+                        .filter(other -> BY_TURN.compare(other.peer, contact.peer) < 0)
+                        .count();
             }
-            return turn;
+            return place;
         }
 
         private void catchUp() {
             if (knownRevision != revision) {
                 knownRevision = revision;
                 inCrowd = largest().size() >= Contact.WIDE;
-                turn = UNKNOWN;
+                place = UNKNOWN;
             }
         }
 

@@ -39,11 +39,16 @@ final class RightOfWay {
             return;
         }
         asked.stream()
-                .filter(contact -> contact.answerRequester.isAckOverdue()
-                        && contact.peer.retryBackoff().tries() < 2 * TRIES)
+                .filter(RightOfWay::isPressed)
                 .limit(PRESSED_POLLS)
                 .forEach(contact -> contact.answerRequester.press());
         asked.sort(AnswerRequester.ORDER);
+    }
+
+    /** Whether its poll is overdue, and it is not yet likely to be dead. */
+    static boolean isPressed(Contact contact) {
+        return contact.answerRequester.isAckOverdue()
+                && contact.peer.retryBackoff().tries() < 2 * TRIES;
     }
 
     /** Takes out those that must stand back. Those that are asked something are in order, before and after. */

@@ -169,6 +169,10 @@ public final class Scheduler implements RadioPolicy {
         markCrowds();
         offerNaps(nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
+        ShortWindows.clearChannel(asked, nowUs);
+        if (channel.isReserved()) {
+            FullFrames.deferStragglers(asked, nowUs);
+        }
         wakeCaller.call(asked, told, nowUs);
         planAt(Math.max(nowUs + 1, Math.min(againUs, framer.send(asked, told, nowUs))));
     }

@@ -26,6 +26,9 @@ final class WakeCaller {
     /** One of a crowd that is called to be asked listens briefly, and that must do for several tries. */
     private static final long ASKED_WITHIN_US = Brief.AFTER_CALL_MS * 1_000L / 4;
 
+    private static final int OVERDUE_POLLS_A_CALL = 3;
+    private static final long FRAME_FOLLOWS_WITHIN_US = Brief.AFTER_CALL_MS * 1_000L / 3;
+
     private final Loop loop;
     private final Air air;
     private final Channel channel;
@@ -66,6 +69,7 @@ final class WakeCaller {
                     want(contact);
                 }
             }
+            admitOverduePolls(asked, nowUs);
             for (Contact contact : told) {
                 if (contact.outcomeSender.wantsCall(nowUs) && contact.outcomeSender.holdsWorkUp()) {
                     want(contact);
@@ -86,8 +90,24 @@ final class WakeCaller {
         }
     }
 
+    /** Their parts have about a second left to show as applied, and others could fill every call for longer. */
+    private void admitOverduePolls(List<Contact> asked, long nowUs) {
+        int most = wanted.size() + OVERDUE_POLLS_A_CALL;
+        for (Contact contact : asked) {
+            if (wanted.size() < most && RightOfWay.isPressed(contact) && contact.answerRequester.wantsCall(nowUs)) {
+                want(contact);
+            }
+        }
+    }
+
     /** Adds those whose turns fall where the channel is free. A sleeper that is called for its outcome may answer too. */
     private void admitByReservation(List<Contact> asked, List<Contact> told, long nowUs) {
+        for (Contact contact : told) {
+            // A crowd sleeps on its locks, and says nothing at a call.
+            if (contact.outcomeSender.isOfCrowd() && contact.outcomeSender.wantsCall(nowUs)) {
+                want(contact);
+            }
+        }
         if (!channel.reservations.isCallsTurn()) {
             return;
         }
@@ -99,17 +119,28 @@ final class WakeCaller {
                         contact.answerRequester.wantsCall(nowUs) && !contact.answerRequester.wantsFrame(nowUs, false))
                 .forEach(inOrder::add);
         for (Contact contact : inOrder) {
-            Brief brief = contact.brief();
             if (wanted.size() < WakeAddress.MAX_IN_A_CALL
                     && !isWanted(contact)
                     && !contact.answerRequester.awaitsAnswer()
-                    && channel.reservations.reserveAnswer(
-                            answersBeginUs(nowUs) + brief.turnMs() * 1_000L,
-                            // Turns are whole milliseconds.
-                            brief.voteCopies() * channel.slotUs(contact.hops(), 0) - 1_000)) {
+                    && reserve(contact, nowUs)) {
                 want(contact);
             }
         }
+        channel.reservations.callTakesLonger(RadioTiming.ADDRESS_US * (wanted.size() - 1));
+    }
+
+    /** Makes room for what follows a call: the device's answer, or else a frame while it listens. False if there is none. */
+    private boolean reserve(Contact contact, long nowUs) {
+        Brief brief = contact.brief();
+        boolean answers =
+                contact.outcomeSender.wantsCall(nowUs) ? brief.answersCalls() : contact.answerRequester.answersAtCall();
+        return answers
+                ? channel.reservations.reserveAnswer(
+                        answersBeginUs(nowUs) + brief.turnMs() * 1_000L,
+                        // Turns are whole milliseconds.
+                        brief.voteCopies() * channel.slotUs(contact.hops(), 0) - 1_000,
+                        Channel.slotShare(contact.peer.path()))
+                : channel.reservations.keepFreeFrom(answersBeginUs(nowUs) + FRAME_FOLLOWS_WITHIN_US);
     }
 
     private long answersBeginUs(long nowUs) {
@@ -199,7 +230,9 @@ final class WakeCaller {
     /** The group of this device that saves the most addresses, or else its own. Adds those whom that reaches. */
     private WakeAddress address(Contact contact, List<Contact> reached, long nowUs) {
         // A crowd's group would draw more answers than the channel has room for.
-        boolean byGroup = trustsGroups(contact) && !contact.answerRequester.isOfCrowd() && !channel.isReserved();
+        boolean byGroup = trustsGroups(contact)
+                && !contact.answerRequester.isOfCrowd()
+                && (!channel.isReserved() || contact.outcomeSender.isOfCrowd());
         Groups.Group best = null;
         double bestGain = 0;
         for (Groups.Group group : byGroup ? contact.groups.all() : List.<Groups.Group>of()) {

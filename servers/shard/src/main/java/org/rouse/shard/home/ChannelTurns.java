@@ -64,6 +64,12 @@ public final class ChannelTurns {
 
     private static final Comparator<Turn> BY_PRIORITY =
             Comparator.comparingInt(turn -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()));
+
+    /** A firing that is tried again keeps its place, and so begins its round with most of its time left. */
+    private static final Comparator<Turn> OLDEST_FIRST = BY_PRIORITY
+            .thenComparingLong(turn -> turn.transaction.work.sinceWallUs())
+            .thenComparingLong(turn -> turn.transaction.id.getCounter());
+
     private static final Comparator<Turn> NEWEST_FIRST = BY_PRIORITY
             .thenComparingLong(turn -> turn.overdueSinceUs)
             .thenComparingLong(turn -> -turn.transaction.id.getCounter());
@@ -82,8 +88,7 @@ public final class ChannelTurns {
     private static final class Channel {
         final String cell;
         final Set<Turn> underWay = new LinkedHashSet<>();
-        final TreeSet<Turn> waiting =
-                new TreeSet<>(BY_PRIORITY.thenComparingLong(turn -> turn.transaction.id.getCounter()));
+        final TreeSet<Turn> waiting = new TreeSet<>(OLDEST_FIRST);
         long loadUs;
 
         /** More rounds at once would then only lose each other's frames. */

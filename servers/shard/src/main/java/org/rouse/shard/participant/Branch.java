@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Stage;
@@ -128,6 +129,10 @@ final class Branch {
     String gaveWayIn;
 
     WideRounds.@Nullable Doubt doubt;
+
+    /** Its votes in the cell where it reads the most sensors, if those are many. */
+    @Nullable
+    VotingTime widestRead;
 
     long heardUs;
     /** How many younger holders it was last seen to wait for, and since when there have been so many. */
@@ -341,8 +346,9 @@ final class Branch {
     Progress working() {
         for (BagClaim claim : claims.values()) {
             if (claim.awaitsVote()) {
-                return doubt != null
-                        ? stop(Progress.Status.WORKING, Reason.DEADLINE, claim.bag, doubt.why())
+                String why = WideRounds.whyLate(this);
+                return why != null
+                        ? stop(Progress.Status.WORKING, Reason.DEADLINE, claim.bag, why)
                         : stop(Progress.Status.WORKING, Reason.UNREACHABLE, claim.bag, "the device has not voted");
             }
         }

@@ -95,7 +95,7 @@ final class Suspects {
         }
         for (BagClaim claim : branch.claims.values()) {
             if (claim.part != null && claim.awaitsVote()) {
-                return new Device(claim.part, branch.doubt != null);
+                return new Device(claim.part, WideRounds.whyLate(branch) != null);
             }
         }
         return null;

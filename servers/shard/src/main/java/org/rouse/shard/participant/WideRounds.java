@@ -15,13 +15,24 @@ import org.rouse.shard.proto.Progress;
 
 /**
  * Turns away a round whose votes the radio cannot carry in time, before any device is woken. One that is only unlikely
- * to manage is tried. If it then runs out of time, its like are turned away for a while.
+ * to manage is tried. If it then runs out of time, its like are turned away for a while. A read that seemed to fit, and whose
+ * sensors all answered without their votes ever being fresh together, is put down to its cell too.
  */
 public final class WideRounds {
     /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
     public static final int FEWEST_DEVICES = 16;
 
-    private static final long FAILURE_REMEMBERED_US = 30_000_000;
+    /** Fewer sensors that are asked again in vain may have failed since they voted. */
+    private static final int FEWEST_STALE = 3;
+
+    /** The first failure of a round that nearly fits may be bad luck. */
+    private static final long BRIEF_REFUSAL_US = 8_000_000;
+
+    private static final long REFUSAL_US = 30_000_000;
+    private static final long LONG_REFUSAL_US = 120_000_000;
+
+    /** A rule is tried again, and runs out of time again, within this long of a refusal's end. */
+    private static final long IN_A_ROW_US = 15_000_000;
 
     /** Another shard's word that the deadline has passed may come a little early by this shard's clock. */
     private static final long OUT_OF_TIME_US = 100_000;
@@ -32,11 +43,11 @@ public final class WideRounds {
     private final Map<String, Refusal> refusals = new HashMap<>();
 
     /** A branch's votes in one cell, which are unlikely to come in the time that it has. */
-    record Doubt(String cell, String why, long likelyUs, long leftUs, boolean blamesCell) {}
+    record Doubt(String cell, String why, long likelyUs, long leftUs, boolean blamesCell, boolean nearlyFits) {}
 
     private record Refusal(String why, long atUs) {}
 
-    private record Failure(Doubt doubt, long atUs) {}
+    private record Failure(Doubt doubt, long refusesUntilUs) {}
 
     WideRounds(LeaderContext context, Cells cells) {
         this.context = context;
@@ -60,6 +71,10 @@ public final class WideRounds {
             }
         }
         for (Map.Entry<String, VotingTime> cell : times.entrySet()) {
+            if (cell.getValue().sensors()
+                    >= (branch.widestRead == null ? FEWEST_DEVICES : branch.widestRead.sensors())) {
+                branch.widestRead = cell.getValue();
+            }
             String why = whyNot(branch, cell.getKey(), cell.getValue());
             if (why != null) {
                 if (blamesCell(cell.getValue())) {
@@ -72,14 +87,45 @@ public final class WideRounds {
     }
 
     void aborted(Branch branch) {
-        Doubt doubt = branch.doubt;
-        long deadlineUs = branch.requestedUs + branch.request.getLeftUs();
-        if (doubt != null && !branch.reachedGoal && context.steadyUs() >= deadlineUs - OUT_OF_TIME_US) {
-            failures.put(doubt.cell, new Failure(doubt, context.steadyUs()));
-            if (doubt.blamesCell) {
-                refusals.put(doubt.cell, new Refusal(doubt.why, context.steadyUs()));
-            }
+        long nowUs = context.steadyUs();
+        if (branch.reachedGoal || nowUs < branch.requestedUs + branch.request.getLeftUs() - OUT_OF_TIME_US) {
+            return;
         }
+        Doubt doubt = branch.doubt;
+        VotingTime stale = staleRead(branch);
+        if (doubt != null) {
+            failures.put(doubt.cell, new Failure(doubt, nowUs + refusalUs(doubt, stale != null)));
+        }
+        if (doubt != null && doubt.blamesCell) {
+            refusals.put(doubt.cell, new Refusal(doubt.why, nowUs));
+        } else if (stale != null) {
+            refusals.put(stale.cell(), new Refusal(stale.whyStale(), nowUs));
+        }
+    }
+
+    /** {@code allAnswered} shows that no fault was the cause, so there is none whose end the refusal could outlast. */
+    private long refusalUs(Doubt doubt, boolean allAnswered) {
+        Failure last = failures.get(doubt.cell);
+        if (last == null || context.steadyUs() >= last.refusesUntilUs + IN_A_ROW_US) {
+            return doubt.nearlyFits ? BRIEF_REFUSAL_US : REFUSAL_US;
+        }
+        return allAnswered && !doubt.nearlyFits ? LONG_REFUSAL_US : REFUSAL_US;
+    }
+
+    /** Why a branch lacks votes, and what to do, if that is for its width and no device's fault; or null. */
+    static @Nullable String whyLate(Branch branch) {
+        if (branch.doubt != null) {
+            return branch.doubt.why;
+        }
+        VotingTime stale = staleRead(branch);
+        return stale == null ? null : stale.whyStale();
+    }
+
+    private static @Nullable VotingTime staleRead(Branch branch) {
+        boolean isStale = branch.widestRead != null
+                && branch.hasHeardAllDevices()
+                && branch.claims.values().stream().filter(BagClaim::awaitsVote).count() >= FEWEST_STALE;
+        return isStale ? branch.widestRead : null;
     }
 
     /** Why a round has been too wide for this cell since then, and what to do; or null. */
@@ -100,10 +146,10 @@ public final class WideRounds {
         if (impossible != null || unlikely == null) {
             return impossible;
         }
-        branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs, blamesCell(time));
+        branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs, blamesCell(time), time.nearlyFits(leftUs));
         Failure last = failures.get(cell);
         boolean failedBefore = last != null
-                && context.steadyUs() - last.atUs < FAILURE_REMEMBERED_US
+                && context.steadyUs() < last.refusesUntilUs
                 && time.likelyUs() >= last.doubt.likelyUs
                 && leftUs <= last.doubt.leftUs + OUT_OF_TIME_US;
         return failedBefore ? unlikely : null;
