@@ -128,6 +128,33 @@ public record OpenAlarm(
                         alarm.alsoRoutes()));
     }
 
+    /** For a receiver that tells alarms apart by id. One that no shard has logged is given this one. */
+    public OpenAlarm withIdOr(String standIn) {
+        return id != null
+                ? this
+                : new OpenAlarm(
+                        standIn,
+                        building,
+                        kind,
+                        subject,
+                        text,
+                        since,
+                        count,
+                        clearsItself,
+                        active,
+                        unconfirmed,
+                        acknowledged,
+                        acknowledgedBy,
+                        acknowledgedAt,
+                        severity,
+                        route,
+                        escalatedTo,
+                        latestText,
+                        raisedAt,
+                        shelved,
+                        alsoRoutes);
+    }
+
     /** {@code active}, {@code acknowledged}, {@code returned} or {@code shelved}. */
     @JsonProperty
     public String state() {

@@ -133,7 +133,19 @@ public final class RouseClient {
 
     /** Of each building, it has what any coordinator can learn. */
     public Status status() {
-        return failover.runForWhole(RouseClient::status, Status::isWhole, Status::with);
+        return status(() -> {});
+    }
+
+    /** The same, and it tells of each coordinator's answer at once, on any thread, though it may still wait for another's. */
+    public Status status(Runnable onAnswer) {
+        return failover.runForWhole(
+                server -> {
+                    Status answer = status(server);
+                    onAnswer.run();
+                    return answer;
+                },
+                Status::isWhole,
+                Status::with);
     }
 
     static Status status(Server server) throws IOException {

@@ -13,11 +13,14 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
@@ -193,11 +196,12 @@ public final class AlarmsCommand implements Callable<Integer> {
     /** A post may hang, so the alarms are looked at by another thread. */
     private void forward(RouseClient client, Webhook webhook) throws InterruptedException {
         AlarmWatch watch = new AlarmWatch();
+        Semaphore urgent = new Semaphore(0);
         // Whichever ends first has failed, and ends the command.
         ExecutorService threads = Executors.newFixedThreadPool(2);
         CompletionService<Void> jobs = new ExecutorCompletionService<>(threads);
-        var unusedLooks = jobs.submit(() -> repeat(() -> look(client, watch, webhook)));
-        var unusedPosts = jobs.submit(() -> repeat(() -> post(webhook)));
+        var unusedLooks = jobs.submit(() -> repeat(() -> look(client, watch, webhook, urgent), new Semaphore(0)));
+        var unusedPosts = jobs.submit(() -> repeat(() -> post(webhook), urgent));
         try {
             jobs.take().get();
         } catch (ExecutionException failed) {
@@ -216,27 +220,42 @@ public final class AlarmsCommand implements Callable<Integer> {
         }
     }
 
-    private Void repeat(Callable<String> step) throws Exception {
-        for (String trouble = ""; ; Thread.sleep(LOOK_EVERY_MS)) {
+    /** Once a second, and at once for each permit. */
+    private Void repeat(Callable<String> step, Semaphore sooner) throws Exception {
+        String trouble = "";
+        while (true) {
             String now = step.call();
             if (!now.isEmpty() && !now.equals(trouble)) {
                 output.progress("Trying again each second: " + now);
             }
             trouble = now;
+            var unused = sooner.tryAcquire(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         }
     }
 
     /** Says what went wrong, if anything. A revoked token blinds it as much as a dead cluster does. */
-    private String look(RouseClient client, AlarmWatch watch, Webhook webhook) {
+    private String look(RouseClient client, AlarmWatch watch, Webhook webhook, Semaphore urgent) {
         Instant asked = Instant.now();
+        // The client looks at its patience only between tries, and a frozen coordinator makes each of those long.
+        CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+        var unused = isAnswered
+                .completeOnTimeout(false, CLUSTER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenAccept(inTime -> {
+                    if (!inTime) {
+                        webhook.sawNothing("the alarms cannot be read: no coordinator answered", asked);
+                        urgent.release();
+                    }
+                });
         try {
-            Status status = client.status();
+            Status status = client.status(() -> isAnswered.complete(true));
             webhook.saw(watch.read(status));
             return strangeRoute(status);
         } catch (NoAnswerException | RejectedException failure) {
             String why = "the alarms cannot be read: " + failure.getMessage();
             webhook.sawNothing(why, asked);
             return why;
+        } finally {
+            isAnswered.complete(true);
         }
     }
 }

@@ -152,7 +152,9 @@ final class Webhook {
         owed.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
     }
 
-    private void follow(Map<String, OpenAlarm> now) {
+    private void follow(Map<String, OpenAlarm> seen) {
+        Map<String, OpenAlarm> now = new LinkedHashMap<>(seen);
+        now.replaceAll((key, alarm) -> alarm.withIdOr(key));
         open = now;
         now.forEach((key, alarm) -> {
             if (alarm.shelved() != null || !isRouted.test(alarm)) {

@@ -116,7 +116,7 @@ class WebhookTest {
         tell(SILENT);
 
         assertThat(bodies).hasSize(3);
-        assertThat(bodies.get(1)).contains("cluster-down", "\"cleared\":[]");
+        assertThat(bodies.get(1)).contains("cluster-down", "\"id\":\"cluster\"", "\"cleared\":[]");
         assertThat(bodies.get(2)).contains("cluster-down", "\"opened\":[]").doesNotContain("b1/fan");
     }
 
