@@ -10,6 +10,8 @@
 
 **Cost.** Availability. Coordinators whose disks fill together stop when those are full, if nobody has answered `disk-low` and `disk-full`.
 
+**Later.** [History goes in any case](bug-full-disk-stops-for-history.md).
+
 **Not covered.** The others' heartbeats do not prove that they hold each file. If all of them have lost one, the last copy can go.
 
-**Tests.** `ProvenRecordsTest.aLoneMemberKeepsItsTrendsThroughAFullDisk` and `disksThatFillTogetherGiveUpNothing`.
+**Tests.** `ProvenRecordsTest.aLoneMemberKeepsItsTrendsThroughAFullDisk` and `disksThatFillTogetherKeepTheirTrendsAndTheirNewestHistory`.

@@ -114,19 +114,17 @@ final class DiskAlarms {
         if (isGivingUp && !was) {
             fullSinceUs = hostedGroups.loop().nowUs();
             LOG.warn(
-                    "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends, where other replicas have room to keep them.",
+                    "The disk of {} is nearly full, so it deletes its oldest routine decisions, and then its oldest trends where other replicas have room to keep them.",
                     hostedGroups.self());
         }
         // The others may have filled in the same moment, and have to measure their disks first.
         if (isGivingUp && hostedGroups.loop().nowUs() - fullSinceUs >= 2 * LOOK_EVERY_US) {
-            hostedGroups.groups().stream()
-                    .filter(group -> isKeptByOthers(group.name()))
-                    .forEach(Group::giveUpSpace);
+            hostedGroups.groups().forEach(group -> group.giveUpSpace(isKeptByOthers(group.name())));
         }
     }
 
     /**
-     * Equal disks fill together, and then none has a record to spare. A member that is down counts as it was last heard, since the
+     * Equal disks fill together, and then none has a trend to spare. A member that is down counts as it was last heard, since the
      * building then needs this node for its majority.
      */
     private boolean isKeptByOthers(String group) {

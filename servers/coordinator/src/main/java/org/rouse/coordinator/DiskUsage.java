@@ -43,6 +43,6 @@ public record DiskUsage(String node, long freeMib, long totalMib) {
     String warning(Level level) {
         return "the disk of " + node + " has under "
                 + (long) Math.ceil(limitMib(level)) + " MiB free of " + totalMib
-                + ". Old routine decisions and trends go first if other replicas have room, and a coordinator stops when its disk is full; free some space or enlarge the disk";
+                + ". Old routine decisions go first, then old trends if other replicas have room, and a coordinator stops when its disk is full; free some space or enlarge the disk";
     }
 }

@@ -206,11 +206,11 @@ final class Group {
     }
 
     /** Deletes some of what the replica can do without. */
-    void giveUpSpace() {
+    void giveUpSpace(boolean isKeptByOthers) {
         loop.execute(() -> {
             ReplicatedService held = service;
             if (held != null) {
-                held.giveUpSpace();
+                held.giveUpSpace(isKeptByOthers);
             }
         });
     }

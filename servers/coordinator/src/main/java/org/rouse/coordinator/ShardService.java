@@ -273,10 +273,10 @@ final class ShardService implements ReplicatedService {
         records.leave();
     }
 
-    /** Routine decisions go first, since nobody has to show those to a surveyor. */
+    /** Routine decisions go first, even their last copy, since nobody has to show those to a surveyor. */
     @Override
-    public void giveUpSpace() {
-        if (!history.giveUpSpace()) {
+    public void giveUpSpace(boolean isKeptByOthers) {
+        if (!history.giveUpSpace() && isKeptByOthers) {
             records.giveUpSpace();
         }
     }

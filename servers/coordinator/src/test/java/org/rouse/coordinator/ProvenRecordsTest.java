@@ -9,12 +9,14 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -80,6 +82,40 @@ class ProvenRecordsTest {
         List.of(1, 2, 3).forEach(node -> replaceDisk(site, node));
 
         assertThat(ask(site, AUDIT).getAudit().getIncomplete()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void disksThatFillTogetherGiveUpHistoryRatherThanStop(int members) {
+        TestOperator site = worked(members);
+        Random random = new Random(1);
+        byte[] noise = new byte[2_000];
+        for (int commit = 0; commit < 120; commit++) {
+            StringBuilder lines = new StringBuilder();
+            for (int line = 0; line < 12; line++) {
+                random.nextBytes(noise);
+                lines.append("put b1/notes (0, \"%s\"); get b1/notes (0, _)\n"
+                        .formatted(HexFormat.of().formatHex(noise)));
+            }
+            assertThat(site.cluster.await(site.cluster.submit(1, "b1", "large-" + commit, lines.toString())))
+                    .matches(TestOperator::isCommitted);
+        }
+        site.waitS(30);
+        List<SimulatedDisk> disks =
+                Stream.of(1, 2, 3).limit(members).map(site.cluster::disk).toList();
+        disks.forEach(
+                disk -> disk.append(Disk.Lane.BULK, "other", List.of(ByteBuffer.allocate(40 << 20)), failure -> {}));
+        site.waitS(1);
+        List<Long> before = disks.stream().map(SimulatedDisk::usedBytes).toList();
+        disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + (900 << 10)));
+        site.waitS(120);
+
+        for (int node = 0; node < members; node++) {
+            assertThat(before.get(node) - disks.get(node).usedBytes())
+                    .as("the room made")
+                    .isGreaterThan(900 << 10);
+        }
+        site.commit(1, "b1", "afterwards");
     }
 
     @Test
@@ -149,7 +185,7 @@ class ProvenRecordsTest {
     }
 
     @Test
-    void disksThatFillTogetherGiveUpNothing() {
+    void disksThatFillTogetherKeepTheirTrendsAndTheirNewestHistory() {
         TestOperator site = worked(3);
         List<SimulatedDisk> disks = Stream.of(1, 2, 3).map(site.cluster::disk).toList();
         List<List<String>> before = disks.stream()

@@ -18,7 +18,7 @@ public interface ReplicatedService extends Replica.Machine, Service {
     default void removed() {}
 
     /** The disk is nearly full. It is called again every few seconds while that lasts. */
-    default void giveUpSpace() {}
+    default void giveUpSpace(boolean isKeptByOthers) {}
 
     /** What this member notices of its own files, as alarms that clear by themselves. Any thread may ask. */
     default List<Alarm> conditions() {
