@@ -89,7 +89,11 @@ final class RemoteNode {
         }
     }
 
+    /** A host that cannot be found keeps its last address, if it had one. */
     synchronized void moveTo(@Nullable InetSocketAddress address, Network network) {
+        if (address != null && address.isUnresolved()) {
+            return;
+        }
         Dialler earlier = dialler;
         if (earlier != null) {
             if (earlier.address().equals(address)) {

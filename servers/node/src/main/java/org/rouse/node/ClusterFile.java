@@ -16,7 +16,8 @@ import org.rouse.site.Table;
 /**
  * The table that says where each coordinator listens, and where it stands.
  *
- * @param warnings the headings that are passed over, but look like a column
+ * @param addresses one is unresolved if its host cannot be found just now, as when its machine is gone or a line is down
+ * @param warnings those hosts, and the headings that are passed over but look like a column
  */
 public record ClusterFile(Map<String, InetSocketAddress> addresses, Map<String, Place> places, List<String> warnings) {
     /** Throws {@link SiteMistakes}. */
@@ -36,7 +37,7 @@ public record ClusterFile(Map<String, InetSocketAddress> addresses, Map<String, 
                             cluster.places.put(name, names.place(row));
                             String address = row.required("address");
                             try {
-                                cluster.addresses.put(name, Addresses.parse(address));
+                                cluster.addresses.put(name, Addresses.written(address));
                             } catch (IllegalArgumentException wrong) {
                                 mistakes.add(
                                         new Mistake(file.toString(), row.line(), String.valueOf(wrong.getMessage())));
@@ -49,6 +50,13 @@ public record ClusterFile(Map<String, InetSocketAddress> addresses, Map<String, 
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes);
         }
+        Addresses.lookUpAll(cluster.addresses);
+        cluster.addresses.forEach((name, address) -> {
+            if (address.isUnresolved()) {
+                cluster.warnings.add(file + ": the host " + address.getHostString() + " of " + name
+                        + " cannot be found, and will be looked up again");
+            }
+        });
         return cluster;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,21 @@ class AddressesTest {
         assertThat(ClusterFile.read(file).addresses().values())
                 .extracting(address -> address.getAddress().getHostAddress() + " " + address.getPort())
                 .containsExactly("127.0.0.1 7501", "0:0:0:0:0:0:0:1 7502");
+    }
+
+    @Test
+    void aHostThatCannotBeFoundIsNoMistake(@TempDir Path folder) throws IOException {
+        // No name server is asked about this one.
+        Path file = Files.writeString(
+                folder.resolve("cluster.csv"),
+                "coordinator,address\ncoordinator-1,[1:2]:7501\ncoordinator-2,localhost:7502\n");
+
+        ClusterFile cluster = ClusterFile.read(file);
+
+        assertThat(cluster.addresses().values())
+                .extracting(InetSocketAddress::isUnresolved)
+                .containsExactly(true, false);
+        assertThat(cluster.warnings()).singleElement().asString().contains("coordinator-1", "cannot be found");
     }
 
     @Test

@@ -93,7 +93,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
         if (listed == null) {
             throw Exit.badInput(credentials + " is for " + name + ", which " + cluster + " does not list");
         }
-        InetSocketAddress own = listen == null ? listed : Addresses.parse(listen);
+        InetSocketAddress own = listen == null ? Addresses.lookUp(listed) : Addresses.parse(listen);
+        if (own.isUnresolved()) {
+            throw Exit.badInput("this coordinator's own host " + own.getHostString()
+                    + " cannot be found; give its address with --listen");
+        }
         CoordinatorShell shell = CoordinatorShell.start(
                 new CoordinatorShell.Settings(
                         credentials,
