@@ -135,6 +135,11 @@ class DailyWorkTest {
         assertThat(rouse("alarms", "--unshelve", id).code()).isZero();
         assertThat(rouse("alarms", "--acknowledge", id).out()).contains("look at the fan (acknowledged by admin");
         assertThat(rouse("rollback").out()).contains("Version 3", "version 1");
+        assertThat(rouse("rollback").err()).contains("'rouse rollback 1'", "'rouse rollback 2'");
+        assertThat(rouse("rollback", "1").out()).contains("Version 3");
+        assertThat(rouse("replace", "b01/c01/lab-2/fan", "--unit=100", "--disarm=*")
+                        .err())
+                .contains("at most 50 above");
         assertThat(rouse("rollback", "--list").out()).contains("a trial", "back to version 1");
         assertThat(rouse("why", "now").code()).isNotZero();
     }

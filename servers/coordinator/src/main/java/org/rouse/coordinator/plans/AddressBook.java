@@ -36,9 +36,6 @@ final class AddressBook {
     /** A lost cluster may have given out addresses after its backup, or a forced catalog after the end of its log. */
     static final int SKIPPED_AFTER_A_LOSS = 1_024;
 
-    /** An id does not show its unit's number, so those of a name that has left are tried in turn, past gaps of this many. */
-    private static final int MOST_UNITS_SKIPPED = 50;
-
     private final SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
@@ -159,7 +156,7 @@ final class AddressBook {
             return ofTheName;
         }
         last = Math.max(last, 0);
-        for (int count = last + 1; count <= last + MOST_UNITS_SKIPPED + 1; count++) {
+        for (int count = last + 1; count <= last + UnitReplacement.MOST_SKIPPED + 1; count++) {
             last = hasServed(device.getName(), count) ? count : last;
         }
         return last;

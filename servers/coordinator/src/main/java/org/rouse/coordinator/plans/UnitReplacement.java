@@ -10,6 +10,9 @@ import org.rouse.messages.proto.Unit;
 
 /** New units in plans whose files stay as they are. No rule depends on a unit, so nothing is compiled again. */
 public record UnitReplacement(List<StoredPlan> changedPlans, List<CellEntry> book, int devices, int rules) {
+    /** An id does not show its unit's number, so those of a name that has left are tried in turn, past gaps of this many. */
+    public static final int MOST_SKIPPED = 50;
+
     public static UnitReplacement of(
             long version, List<StoredPlan> earlierPlans, List<CellEntry> earlierBook, List<Unit> units) {
         List<BuildingPlan> plans = earlierPlans.stream().map(Compression::plan).toList();

@@ -8,6 +8,7 @@ import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.plans.UnitReplacement;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Pause;
@@ -79,6 +80,10 @@ public final class RecoveryOrders {
                     if (unit < present) {
                         throw new MistakeException(
                                 device + " is unit " + present + " now, and an earlier unit never comes back");
+                    }
+                    if (unit - present > UnitReplacement.MOST_SKIPPED) {
+                        throw new MistakeException(device + " is unit " + present + " now, and the next can be at most "
+                                + UnitReplacement.MOST_SKIPPED + " above that");
                     }
                     return coordinator.versions();
                 })

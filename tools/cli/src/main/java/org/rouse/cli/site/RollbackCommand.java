@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
@@ -22,6 +24,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "rollback", description = "Put an earlier version of the site in force, as a new version.")
 @SuppressWarnings("NullAway.Init")
 public final class RollbackCommand implements Callable<Integer> {
+    private static final String BACK_TO = "back to version ";
+    private static final Pattern OF_A_ROLLBACK = Pattern.compile(BACK_TO + "([0-9]+)");
+
     @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Else the one before the present.")
     private @Nullable Long version;
 
@@ -55,6 +60,15 @@ public final class RollbackCommand implements Callable<Integer> {
         if (versions.size() < 2) {
             throw Exit.badInput("the cluster has no earlier version of the site");
         }
+        SiteVersion last = versions.get(versions.size() - 1);
+        Matcher earlier = OF_A_ROLLBACK.matcher(last.why());
+        if (version == null && earlier.lookingAt()) {
+            // A rollback whose answer was lost, or that has yet to reach a site, is likely to be run again.
+            throw Exit.badInput(
+                    "version " + last.version() + " is itself a rollback, so name the version: 'rouse rollback "
+                            + earlier.group(1) + "' makes sure of it, and 'rouse rollback "
+                            + versions.get(versions.size() - 2).version() + "' brings back what it undid");
+        }
         long wanted =
                 version != null ? version : versions.get(versions.size() - 2).version();
         long base = HarmScreen.pass(
@@ -62,8 +76,7 @@ public final class RollbackCommand implements Callable<Integer> {
                 versions.get(versions.size() - 1).version(),
                 harm.waivers(),
                 client);
-        AppliedSite applied =
-                client.rollBack(wanted, ("back to version " + wanted + " " + why).strip(), base, harm.waivers());
+        AppliedSite applied = client.rollBack(wanted, (BACK_TO + wanted + " " + why).strip(), base, harm.waivers());
         if (version == null && !applied.changed()) {
             throw Exit.badInput(
                     "nothing was undone, since version " + wanted
