@@ -35,6 +35,13 @@ public final class BrickImport {
     private static final Pattern BOOLEAN =
             Pattern.compile("(Alarm|(?<!(Code|Stages|Mode|Speed)_)Status|(Occupancy|Motion|Contact|PIR)_Sensor"
                     + "|(On_Off|Start_Stop|Enable|Disable|Lockout|Reset|Shutdown|Shed)_Command)\\b");
+
+    /** A model seldom comes with Brick's own classes, so the kinds of room and common space are known by their names. */
+    private static final Pattern ROOM = Pattern.compile(
+            "Room|(room|Laboratory|Office|Hallway|Corridor|Lobby|Lounge|Atrium|Auditorium|Cafeteria|Kitchen|Library|Reception"
+                    + "|Workshop|Wardrobe|Shower|Concession|Cubicle|Cold_Box|Hot_Box|Environment_Box|Hospitality_Box|Freezer|Waste_Storage|Materials_Storage"
+                    + "|Staircase|Stairwell|Common_Space)\\b");
+
     private static final Pattern OBJECT =
             Pattern.compile("bacnet://([0-9]{1,7})/([A-Za-z-]+), ?([0-9]{1,7})(/present-value)?");
 
@@ -125,7 +132,7 @@ public final class BrickImport {
                 model.label(Stream.concat(Stream.of(thing), model.related(thing, "isPartOf"))
                         .flatMap(whole -> model.related(whole, "feeds"))
                         .flatMap(fed -> Stream.concat(Stream.of(fed), model.related(fed, "hasPart")))
-                        .filter(place -> model.names(place, "type").contains("Room"))));
+                        .filter(place -> isA(place, ROOM))));
         return labels;
     }
 
