@@ -11,9 +11,8 @@ the greater of the order's epoch and the leader's time.
 **Fix.** Heartbeats carry the date, and the restore checks every coordinator's before it changes anything. Taking the epoch from
 the order alone was passed over, since an empty cluster's first epochs come from its leaders too.
 
-**Cost.** A few bytes in each heartbeat. A hub passes a date on rounded to ten minutes, so that it is seldom news, and a distant
-site's clock is checked only that closely. A coordinator of 0.4.0 tells no date.
+**Cost.** A few bytes in each heartbeat. A hub passes a date on rounded to ten minutes, so that it is seldom news. A coordinator of 0.4.0 tells no date.
 
 **Tests.** `BackupFilesTest.anotherCoordinatorsWrongClockStopsARestore`, and the case of this name.
 
-**Still open.** With over nine coordinators, those that share no group hear of each other through the hub, even in one data centre. A clock that is 100 s ahead then passes. `ClockComparisonTest.eachOfTenCoordinatorsKnowsOfAWrongClock` is expected to fail.
+**A second case.** With over nine coordinators, those that share no group hear of each other through the hub, even in one data centre. A clock that is 100 s ahead then passed. The hub now tells a clock that is over 15 s from its own to within 15 s, which is news four times a minute while it lasts. `ClockComparisonTest` shows it.

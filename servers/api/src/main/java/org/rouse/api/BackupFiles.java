@@ -26,6 +26,7 @@ import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.coordinator.recovery.Backups;
+import org.rouse.coordinator.recovery.LabelReading;
 import org.rouse.coordinator.recovery.ReplicaSpread;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Mended;
@@ -59,6 +60,7 @@ final class BackupFiles {
         }
         CompletableFuture<List<String>> written = backups.take(
                         wallUs(), writer::useFormat, page -> CompletableFuture.runAsync(() -> writer.add(page)))
+                .thenCompose(backup -> LabelReading.kept(backup, coordinator))
                 .thenApplyAsync(backup -> {
                     writer.finish(backup);
                     return List.copyOf(backup.getAuditLackingList());

@@ -45,7 +45,10 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
         // One more than a majority, like a recovery, so that one who remembers is among them even if a disk is empty.
         String tooFew =
                 againstActingUnheard(census, new Witnesses(node, census).listedFor(""), 2, "founding a cluster");
-        return tooFew.isEmpty() ? againstOverlookingALoneNode(census) : tooFew;
+        return tooFew.isEmpty()
+                ? againstOverlookingALoneNode(census)
+                : tooFew + ". The first " + placement.getFoundersCount()
+                        + " by number count even if the file lacks them";
     }
 
     /** However many newcomers agree that they have no cluster, the first may have been one by itself. */

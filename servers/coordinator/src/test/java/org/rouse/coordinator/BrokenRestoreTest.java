@@ -37,6 +37,23 @@ class BrokenRestoreTest {
     }
 
     @Test
+    void aRestoreThatCannotReachOneBuildingPausesNoOther() {
+        TestOperator wide = new TestOperator(5, 3, 10);
+        List<BackupPiece> backup = wide.backUp(1);
+        wide.kill(4, 5);
+        wide.waitS(20);
+        List<String> serving = wide.cluster.status(1).buildings().stream()
+                .filter(building -> building.status() != null)
+                .map(ClusterStatus.Building::name)
+                .toList();
+        assertThat(serving).hasSizeBetween(1, 9);
+
+        assertThatThrownBy(() -> wide.restore(1, backup)).hasCauseInstanceOf(UnavailableException.class);
+
+        serving.forEach(building -> wide.commit(1, building, "after-" + building));
+    }
+
+    @Test
     void buildingsResumeAsTheyWereIfARestoresSiteWasRefused() {
         Backup refused = withAMistake(rest(site.backUp(1)));
         site.commit(1, "b1", "later");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 
 /** Whichever coordinator is sent a restore has to know of any clock that is over a minute off. */
 class ClockComparisonTest {
@@ -14,7 +13,16 @@ class ClockComparisonTest {
     }
 
     @Test
-    @KnownBug(name = "restore-checks-the-wrong-clock", failsWith = "how far the clock seems ahead")
+    void eachOfTenCoordinatorsKnowsOfAClockThatIsBehind() {
+        TestOperator site = new TestOperator(10, 3, 1);
+        site.cluster.ownWallAheadUs.put(TestCluster.name(10), -100 * TestCluster.SECOND_US);
+        site.waitS(60);
+        for (int node = 1; node < 10; node++) {
+            assertThat(site.cluster.node(node).clockAhead(TestCluster.name(10))).isLessThan(Duration.ofMinutes(-1));
+        }
+    }
+
+    @Test
     void eachOfTenCoordinatorsKnowsOfAWrongClock() {
         assertThatAllKnowOfTheLastClock(10);
     }

@@ -161,6 +161,16 @@ class RestoredDevicesTest {
         assertThat(shop.tuples("b2/notes")).hasSize(2);
     }
 
+    @Test
+    void aBriefHoldThatAResumeWouldEndIsAFindingWhileItLasts() {
+        shop.commit("hold b1/fan (\"speed\", 7) for 60s");
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        assertThat(shop.findings()).containsExactly("b1/fan HELD");
+
+        shop.pass(25);
+        assertThat(shop.findings()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSafetyMatchThatWaitsForADevicesHealthCallsAPerson(boolean beginsInThePause) {

@@ -17,8 +17,11 @@ import org.rouse.coordinator.proto.Lead;
  * asked, and leaves out what changes all the time, so a calm cluster's answers are empty whatever its size.
  */
 final class HeartbeatHub {
-    /** A date is passed on rounded down to this, so that it is seldom news. */
+    /** A date is passed on as the start of a span of this length that it lies in, so that it is seldom news. */
     static final long DATE_STEP_S = 600;
+
+    /** A clock that is further than this from the hub's is told to within as much. */
+    private static final long WRONG_DATE_S = 15;
 
     /** Free space is told to within about one part in 128. */
     private static final int SPACE_BITS = 8;
@@ -37,7 +40,10 @@ final class HeartbeatHub {
 
     /** Takes the heartbeats of all the nodes that are heard at first hand. */
     void follow(Map<String, Heartbeat> up) {
-        up.forEach((node, beat) -> note(HubNews.Item.newBuilder().setNode(node).setHeartbeat(steady(node, beat))));
+        long ownS = up.getOrDefault(self, Heartbeat.getDefaultInstance()).getWallS();
+        up.forEach((node, beat) -> note(HubNews.Item.newBuilder()
+                .setNode(node)
+                .setHeartbeat(steady(node, beat).setWallS(told(beat.getWallS(), ownS)))));
         for (String node : List.copyOf(byNode.keySet())) {
             if (!up.containsKey(node)) {
                 note(HubNews.Item.newBuilder().setNode(node));
@@ -64,6 +70,15 @@ final class HeartbeatHub {
         }
     }
 
+    /** The span of a wrong clock lies on the side away from the hub's date, so that all of it shows the error. */
+    private static long told(long wallS, long ownS) {
+        if (wallS == 0 || ownS == 0 || Math.abs(wallS - ownS) <= WRONG_DATE_S) {
+            return wallS / DATE_STEP_S * DATE_STEP_S;
+        }
+        long roundedS = wallS / WRONG_DATE_S * WRONG_DATE_S;
+        return wallS > ownS ? roundedS : roundedS + WRONG_DATE_S - DATE_STEP_S;
+    }
+
     /** A new directory would change every node's, and the hub's own is enough to tell of it. */
     private Heartbeat.Builder steady(String node, Heartbeat beat) {
         long stepMib = Math.max(1, Long.highestOneBit(beat.getDiskFreeMib()) >> (SPACE_BITS - 1));
@@ -73,7 +88,6 @@ final class HeartbeatHub {
                 .clearBusy()
                 .clearWaitAsHeirUs()
                 .clearMeanWaitMs()
-                .setWallS(beat.getWallS() / DATE_STEP_S * DATE_STEP_S)
                 .setDiskFreeMib(beat.getDiskFreeMib() / stepMib * stepMib);
         steady.getLeadsBuilderList().forEach(lead -> lead.clearLoad().clearSettledIn());
         return node.equals(self) ? steady : steady.clearDirectoryVersion().clearBuildings();

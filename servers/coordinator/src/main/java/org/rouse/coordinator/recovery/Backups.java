@@ -18,6 +18,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
@@ -188,7 +189,7 @@ public final class Backups {
         SiteFiles files = SiteFiles.of(backup.getFilesMap());
         Supplier<CompletableFuture<InstalledSite>> apply =
                 () -> coordinator.apply(files, who, why, 0, units, EditWaivers.ALL);
-        return checkVersion(backup)
+        return checkCluster(backup, images.keySet())
                 .thenCompose(readable -> revokeAgain(backup.getRevocations(), who))
                 .thenCompose(revoked -> makeShards(buildings, former, who))
                 .thenCompose(made -> made ? CompletableFuture.completedFuture(null) : coordinator.check(files, units))
@@ -337,13 +338,19 @@ public final class Backups {
         return lacks;
     }
 
-    private CompletableFuture<Void> checkVersion(Backup backup) {
-        return coordinator.status().thenAccept(status -> {
+    /** A building that the status lacks has to answer first, or the others would be paused for a restore that cannot succeed. */
+    private CompletableFuture<Map<String, Mended>> checkCluster(Backup backup, Set<String> saved) {
+        return coordinator.status().thenCompose(status -> {
             if (!backup.getBuildingsList().stream()
                     .allMatch(image -> Release.CURRENT.isReadableAt(status.clusterVersion(), image))) {
                 throw new UnavailableException(
                         "not every coordinator is known to read this backup; start or upgrade them all, or remove those that are gone");
             }
+            List<String> silent = status.buildings().stream()
+                    .filter(building -> building.status() == null && saved.contains(building.name()))
+                    .map(ClusterStatus.Building::name)
+                    .toList();
+            return new RecoveryOrders(coordinator).compare(silent, false);
         });
     }
 

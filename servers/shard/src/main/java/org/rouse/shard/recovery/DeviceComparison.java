@@ -211,6 +211,15 @@ final class DeviceComparison {
                 .mapToLong(ActuatorHolds::id);
     }
 
+    /** The points on which resuming now would end a hold before its time. */
+    private List<String> briefHolds(String device) {
+        return context.state().device(device).holds().stream()
+                .filter(hold -> ActuatorHolds.isBrief(hold)
+                        && ActuatorHolds.endsUs(hold, context.steadyUs()) > context.steadyUs())
+                .map(ActuatorHolds::point)
+                .toList();
+    }
+
     private void startNext(String cell) {
         Inquiry inquiry = queuedByCell.getOrDefault(cell, new ArrayDeque<>()).poll();
         if (inquiry != null) {
@@ -363,8 +372,10 @@ final class DeviceComparison {
         }
         running.remove(inquiry.device.getName());
         waiting--;
-        agreeing += inquiry.agrees ? 1 : 0;
         String name = inquiry.device.getName();
+        List<String> cutShort = briefHolds(name);
+        cutShort.forEach(point -> findHeld(name, point));
+        agreeing += inquiry.agrees && cutShort.isEmpty() ? 1 : 0;
         if (context.plan().interlocks().names(name)
                 || !lastingEvents(inquiry.device).isEmpty()) {
             boolean keepsItsHolds = context.state().epoch().droppedHolds().stream()

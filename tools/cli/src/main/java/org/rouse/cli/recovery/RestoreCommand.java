@@ -49,6 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " safety rules too, until 'rouse resume'; add --yes to go ahead");
         }
         Maintenance maintenance = why.client(cluster).maintenance();
+        output.progress("Restoring. If this fails, 'rouse status' shows which buildings it has left paused.");
         List<Paused> paused = maintenance.restore(file, lacks -> {
             if (!lacks.isEmpty()) {
                 output.progress(
